@@ -1,0 +1,47 @@
+//! What a machine asks of the world. Its actions are started in order, and none blocks it.
+
+use keel_proof::content::ChunkId;
+use keel_proof::{Blob, Hash, RingId, SecretKey, ServerId};
+use keel_wire::Message;
+
+use crate::{Event, Notice, Part, Peer, Snapshot};
+
+#[derive(Clone)]
+pub enum Action {
+    /// Best effort: it is dropped if the link is down or too far behind.
+    Send(Peer, Message),
+    /// As a `Send` to each, encoded once.
+    Broadcast(Vec<ServerId>, Message),
+    /// Reliable and in order. It is dropped only if this server has no such part.
+    Tell(Part, Event),
+    Write(Write),
+    /// Answered by `Synced` once all of this part's earlier writes are durable.
+    Sync(Ticket),
+    /// Stores these states as their rings' latest, and is answered by `Checkpointed` once that and this
+    /// part's earlier writes are durable. A ring's checkpoint never moves to a lower height.
+    Checkpoint(Ticket, Vec<Snapshot>),
+    /// Answered by `Signed`. A server makes one signature at a time.
+    Sign(SecretKey, Hash),
+    Notice(Notice),
+}
+
+/// A part's own rising number for a sync or a checkpoint. An answer covers the lower ones of its kind.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Ticket(pub u64);
+
+#[derive(Clone, Debug)]
+pub enum Write {
+    /// Appends to the vote log. After a crash, the log is a prefix of what was written, and every
+    /// chunk that the part wrote before a surviving record is there too.
+    Record(Blob),
+    /// Marks this place in the vote log.
+    Mark,
+    /// The records before the latest mark are no longer needed. They may still be recovered.
+    Forget,
+    /// Content to keep for good. The writer has checked its hash.
+    Chunk(ChunkId, Blob),
+    /// Content that may be evicted. The writer has checked its hash.
+    Cache(ChunkId, Blob),
+    /// Encoded nodes of a ring's Merkle map, copied from a peer, children before parents.
+    Nodes(RingId, Vec<(Hash, Blob)>),
+}

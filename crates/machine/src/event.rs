@@ -1,0 +1,50 @@
+//! What the parts of one server tell each other, and its operator.
+
+use std::sync::Arc;
+
+use keel_proof::content::{ChunkId, Content};
+use keel_proof::state::State;
+use keel_proof::{Block, Certificate, Directory, Epoch, Invalid, Lineage, ProjectId, RingId, ServerId, Time};
+use keel_proof::{Verified, View};
+use keel_wire::Tag;
+
+use crate::Peer;
+
+/// A ring's state at a certified head: all that it takes to answer a query. Clones are cheap.
+#[derive(Clone)]
+pub struct Snapshot {
+    /// Reaches the certificate's epoch, or the next one if the head is a handover.
+    pub lineage: Lineage,
+    pub certificate: Verified<Certificate>,
+    pub state: State,
+}
+
+#[derive(Clone)]
+pub enum Event {
+    /// Ring to tree and depot: these blocks, oldest first, are final and end in this snapshot. They
+    /// follow the last ones told, except after a start or a copy, when there may be a gap and no blocks.
+    Certified { snapshot: Snapshot, blocks: Vec<Arc<Block>> },
+    /// Ring to tree: this member cannot catch up by blocks. Copy a recent state from the others, with
+    /// all its content. If `damaged`, a node on our own disk does not vouch for those below it.
+    /// It is repeated until it is answered.
+    Behind { lineage: Lineage, damaged: bool },
+    /// Tree to ring: this state is checkpointed, and all its content is synced.
+    Copied(Snapshot),
+    /// Depot to ring: every chunk is synced and leased. Sign a receipt, and send it to this peer.
+    Stored { to: Peer, tag: Tag, ring: RingId, project: ProjectId, content: Content, expires: Time },
+    /// Any part to depot: a chunk that this member should keep is missing or damaged.
+    Lacking(RingId, ChunkId),
+    /// Tree to every other part, and to the network: the catalog changed the layout.
+    Directory(Arc<Directory>),
+}
+
+/// For logs, metrics and the simulator's count of rare paths. Nothing depends on one.
+#[derive(Clone, Debug)]
+pub enum Notice {
+    /// A peer sent something that an honest one would not have.
+    Misbehaved { peer: Peer, why: Invalid },
+    /// This member began to vote in a view.
+    View { ring: RingId, epoch: Epoch, view: View, leader: ServerId },
+    /// Something that does not happen in a healthy ring, by a fixed name.
+    Rare(RingId, &'static str),
+}

@@ -1,0 +1,119 @@
+//! The shape of all protocol logic: inputs in, actions out, with no IO and no clock.
+//!
+//! A server is up to three machines, its [`Part`]s. The real server gives each a thread, the simulator
+//! runs them in turn, and an adversary wraps them. Reads of the [`Disk`] are the one thing that a
+//! machine does for itself: what is read is named by its hash, so it cannot change an answer.
+
+mod action;
+mod clock;
+mod event;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use keel_proof::content::ChunkId;
+use keel_proof::map::NodeSource;
+use keel_proof::{Blob, Directory, Hash, PublicKey, RingId, SecretKey, ServerId, Signature, Verifier};
+use keel_wire::Message;
+
+pub use action::{Action, Ticket, Write};
+pub use clock::{Instant, Now};
+pub use event::{Event, Notice, Snapshot};
+
+pub trait Machine: Send {
+    fn handle(&mut self, now: Now, input: Input, out: &mut Vec<Action>);
+
+    /// Called after every run of inputs, and at the deadline. Timers fire here, and work is batched here.
+    fn poll(&mut self, now: Now, out: &mut Vec<Action>);
+
+    /// When to poll next if no input comes.
+    fn deadline(&self) -> Option<Instant>;
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Part {
+    /// Orders and certifies updates. Primaries only.
+    Ring,
+    /// Holds certified state and serves it. On a primary, it is the root of the tree.
+    Tree,
+    /// Takes in large content, and keeps a member's content whole. Primaries only.
+    Depot,
+}
+
+#[derive(Clone)]
+pub enum Input {
+    Message(Peer, Message),
+    /// A client's connection closed.
+    Gone(Link),
+    /// From another part of this server.
+    Event(Event),
+    Synced(Ticket),
+    Checkpointed(Ticket),
+    /// Signatures come back in the order in which they were asked for.
+    Signed(Signature),
+}
+
+/// Who is at the other end, as the link proved.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Peer {
+    /// May be this server itself.
+    Server(ServerId),
+    Client(Link),
+}
+
+/// One connection of a client.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Link {
+    pub number: u64,
+    pub key: PublicKey,
+}
+
+/// What every part is made with.
+#[derive(Clone)]
+pub struct Context {
+    pub me: ServerId,
+    pub identity: SecretKey,
+    pub directory: Arc<Directory>,
+    pub verifier: Verifier,
+    pub disk: Arc<dyn Disk>,
+    /// Secret, and different at every start. Keys, nonces and jitter are drawn from it.
+    pub entropy: Hash,
+    /// How long the operator says that a signature and a sync take. Leaders are allowed for both.
+    pub sign_time: Duration,
+    pub sync_time: Duration,
+}
+
+/// What a server's disk held when it started.
+#[derive(Clone, Default)]
+pub struct Recovered {
+    /// The latest checkpoint of each ring.
+    pub snapshots: Vec<Snapshot>,
+    /// The vote log, oldest first. Empty if it was lost, or damaged anywhere before its tail.
+    pub records: Vec<Blob>,
+}
+
+/// A write can be read here, by any part, once its action has been carried out.
+pub trait Disk: Send + Sync {
+    fn nodes(&self, ring: RingId) -> Arc<dyn NodeSource>;
+
+    /// Checked against its hash. A damaged chunk is forgotten, and is `None`.
+    fn chunk(&self, id: &ChunkId) -> Option<Blob>;
+
+    /// Whether the chunk is kept for good, rather than cached. It is not read.
+    fn keeps(&self, id: &ChunkId) -> bool;
+
+    /// Whether so little space is left that new content should be declined.
+    fn nearly_full(&self) -> bool;
+}
+
+impl Part {
+    /// Who handles a message. No part handles a reply.
+    pub fn of(message: &Message) -> Option<Self> {
+        match message {
+            Message::Ring(_) => Some(Self::Ring),
+            Message::Tree(_) => Some(Self::Tree),
+            Message::Depot(_) => Some(Self::Depot),
+            Message::Reply(..) => None,
+        }
+    }
+}

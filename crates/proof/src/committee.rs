@@ -1,0 +1,123 @@
+//! A ring during one epoch: its keys' range, its 3f+1 members, and who leads which view.
+
+use std::collections::BTreeSet;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::limits::RING_MEMBERS;
+use crate::{
+    Claim, ClusterId, Epoch, Invalid, ProjectId, PublicKey, RingId, ServerId, SiteId, Statement, View,
+};
+
+/// A file's full name. Keys order by project, then by the bytes of the path.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
+pub struct Key {
+    pub project: ProjectId,
+    pub path: String,
+}
+
+/// From `start` up to, and not including, `end`.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct KeyRange {
+    pub start: Key,
+    pub end: Key,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Member {
+    pub server: ServerId,
+    pub site: SiteId,
+    /// The server's lasting key, which vouches for a new voting key.
+    pub identity: PublicKey,
+    /// Lives and dies with the server's vote log.
+    pub voting: PublicKey,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Committee {
+    pub cluster: ClusterId,
+    pub ring: RingId,
+    pub epoch: Epoch,
+    pub range: KeyRange,
+    /// Views carry on across epochs, so that a handover does not bring back a deposed leader.
+    pub first_view: View,
+    /// The home member first, and then the order in which the others lead.
+    pub members: Vec<Member>,
+}
+
+impl Key {
+    pub fn new(project: ProjectId, path: impl Into<String>) -> Self {
+        Self { project, path: path.into() }
+    }
+}
+
+impl KeyRange {
+    /// The range that a ring is founded with: all the projects that are born in it.
+    pub fn born_in(ring: RingId) -> Self {
+        let first = |ring| Key::new(ProjectId::first_in(ring), "");
+        Self { start: first(ring), end: first(RingId(ring.0.saturating_add(1))) }
+    }
+
+    pub fn contains(&self, key: &Key) -> bool {
+        self.start <= *key && *key < self.end
+    }
+}
+
+impl Committee {
+    /// How many members may lie: f.
+    pub fn faults(&self) -> usize {
+        self.members.len().saturating_sub(1) / 3
+    }
+
+    pub fn quorum(&self) -> usize {
+        2 * self.faults() + 1
+    }
+
+    pub fn leader(&self, view: View) -> &Member {
+        &self.members[(view.0 % self.members.len() as u64) as usize]
+    }
+
+    pub fn member(&self, server: ServerId) -> Result<&Member, Invalid> {
+        self.members.iter().find(|member| member.server == server).ok_or(Invalid::Stranger(server))
+    }
+
+    pub fn servers(&self) -> impl Iterator<Item = ServerId> + '_ {
+        self.members.iter().map(|member| member.server)
+    }
+
+    pub fn statement(&self, claim: Claim) -> Statement {
+        Statement { cluster: self.cluster, ring: self.ring, epoch: self.epoch, claim }
+    }
+
+    /// Refuses a ring that could not keep the promises.
+    pub fn check_shape(&self) -> Result<(), Invalid> {
+        fn distinct<T: Ord>(members: &[Member], by: impl Fn(&Member) -> T) -> bool {
+            members.iter().map(by).collect::<BTreeSet<_>>().len() == members.len()
+        }
+        let members = &self.members;
+        let flaw = if members.len() % 3 != 1 || !(4..=RING_MEMBERS).contains(&members.len()) {
+            "a ring needs 3f+1 members: 4, 7 or 10"
+        } else if !distinct(members, |member| member.site) || !distinct(members, |member| member.server) {
+            "two members of a ring are at one site"
+        } else if !distinct(members, |member| member.voting) || members.iter().any(|m| m.voting.is_weak()) {
+            "a member's voting key is weak or shared"
+        } else {
+            return Ok(());
+        };
+        Err(Invalid::Malformed(flaw))
+    }
+
+    /// Checks that `signers` are 2f+1 members, in rising order so that none is counted twice.
+    pub fn check_signers(&self, signers: impl IntoIterator<Item = ServerId>) -> Result<(), Invalid> {
+        let (mut found, mut last) = (0, None);
+        for server in signers {
+            self.member(server)?;
+            if last.replace(server).is_some_and(|last| last >= server) {
+                return Err(Invalid::RepeatedSigner(server));
+            }
+            found += 1;
+        }
+        let needed = self.quorum();
+        if found < needed { Err(Invalid::TooFewSigners { found, needed }) } else { Ok(()) }
+    }
+}

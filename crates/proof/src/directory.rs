@@ -1,0 +1,102 @@
+//! Who and where everyone is: the founding document, amended by the catalog's records.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use crate::catalog::Record;
+use crate::{
+    Administrators, ClusterId, Committee, Founding, Invalid, Key, Lineage, RingId, Server, ServerId, Site,
+    SiteId,
+};
+
+/// Assumed between sites whose round trip nobody configured.
+const DEFAULT_ROUND_TRIP_MS: u16 = 150;
+
+#[derive(Clone, Debug)]
+pub struct Directory {
+    pub cluster: ClusterId,
+    pub founding: Arc<Founding>,
+    pub administrators: Administrators,
+    pub sites: BTreeMap<SiteId, Site>,
+    pub servers: BTreeMap<ServerId, Server>,
+    /// Each ring as it was founded. Its [`Lineage`] leads from there to the present.
+    pub rings: BTreeMap<RingId, Arc<Committee>>,
+}
+
+impl Directory {
+    pub fn new(founding: Founding) -> Result<Self, Invalid> {
+        let cluster = founding.cluster();
+        let directory = Self {
+            cluster,
+            administrators: founding.administrators.clone(),
+            sites: founding.sites.iter().map(|site| (site.id, site.clone())).collect(),
+            servers: founding.servers.iter().map(|server| (server.id, server.clone())).collect(),
+            rings: founding.rings.iter().map(|plan| (plan.ring, Arc::new(plan.committee(cluster)))).collect(),
+            founding: Arc::new(founding),
+        };
+        directory.rings.values().try_for_each(|committee| committee.check_shape())?;
+        if !directory.rings.contains_key(&RingId::CATALOG) {
+            return Err(Invalid::Malformed("the founding document names no catalog"));
+        }
+        Ok(directory)
+    }
+
+    /// Takes in a record that the caller has verified to be the catalog's latest.
+    pub fn amend(&mut self, record: Record) {
+        match record {
+            Record::Administrators(administrators) => self.administrators = administrators,
+            Record::Site(site) => drop(self.sites.insert(site.id, site)),
+            Record::Server(server) => drop(self.servers.insert(server.id, server)),
+            Record::Ring(plan) => drop(self.rings.insert(plan.ring, Arc::new(plan.committee(self.cluster)))),
+            Record::User(_) | Record::Project(_) => {}
+        }
+    }
+
+    pub fn lineage(&self, ring: RingId) -> Option<Lineage> {
+        self.rings.get(&ring).cloned().map(Lineage::new)
+    }
+
+    /// The ring in which this key's project was born.
+    pub fn ring_of(&self, key: &Key) -> Option<RingId> {
+        self.rings.values().find(|committee| committee.range.contains(key)).map(|committee| committee.ring)
+    }
+
+    pub fn site_named(&self, name: &str) -> Option<SiteId> {
+        self.sites.values().find(|site| site.name == name).map(|site| site.id)
+    }
+
+    /// The usual one-way delay.
+    pub fn delay(&self, a: SiteId, b: SiteId) -> Duration {
+        let listed = |from: SiteId, to: SiteId| {
+            self.sites.get(&from)?.round_trips_ms.iter().find(|(site, _)| *site == to).map(|(_, ms)| *ms)
+        };
+        let ms =
+            if a == b { 0 } else { listed(a, b).or_else(|| listed(b, a)).unwrap_or(DEFAULT_ROUND_TRIP_MS) };
+        Duration::from_millis(ms.into()) / 2
+    }
+
+    /// What the network alone makes a save wait: to the leader, propose, prepare, and the commit votes
+    /// back to `client`, with `voters` members answering each step. 2f+1 gives the best case, and
+    /// 3f+1 the case in which the f nearest are silent.
+    pub fn save_time(
+        &self,
+        committee: &Committee,
+        leader: SiteId,
+        client: SiteId,
+        voters: usize,
+    ) -> Duration {
+        let sites = || committee.members.iter().map(|member| member.site);
+        let heard = |sent: &[Duration], listener| {
+            let mut arrivals: Vec<_> =
+                sites().zip(sent).map(|(site, at)| *at + self.delay(site, listener)).collect();
+            arrivals.sort_unstable();
+            arrivals[voters - 1]
+        };
+        let proposed: Vec<_> =
+            sites().map(|site| self.delay(client, leader) + self.delay(leader, site)).collect();
+        let prepared: Vec<_> =
+            sites().zip(&proposed).map(|(site, at)| heard(&proposed, site).max(*at)).collect();
+        heard(&prepared, client)
+    }
+}

@@ -1,0 +1,61 @@
+//! Evidence that a certificate reflects every update saved before a read began.
+//!
+//! Whoever cast a commit vote attests a position at or past it. A saved update has 2f+1 such voters,
+//! so any 2f+1 attestations include an honest one of them. A certificate at or past all 2f+1 is
+//! therefore fresh. A liar that attests too high a position is simply left out, like a silent one.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::{
+    Certificate, Claim, Committee, Hash, Invalid, MerklePath, Position, Seal, ServerId, Verified, Verifier,
+};
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Attestation {
+    pub server: ServerId,
+    pub position: Position,
+    pub seal: Seal,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Freshness {
+    /// From the reader's nonce to the root that the members signed.
+    pub path: MerklePath,
+    /// In rising order of server.
+    pub attestations: Vec<Attestation>,
+}
+
+impl Verifier {
+    pub fn attestation(
+        &self,
+        committee: &Committee,
+        nonce: Hash,
+        attestation: &Attestation,
+    ) -> Result<(), Invalid> {
+        let statement = committee.statement(Claim::Fresh { nonce, position: attestation.position });
+        self.seal(&committee.member(attestation.server)?.voting, &statement, &attestation.seal)
+    }
+
+    /// `committee` is the one that `certificate` was verified against.
+    pub fn freshness(
+        &self,
+        committee: &Committee,
+        certificate: &Verified<Certificate>,
+        nonce: &Hash,
+        freshness: &Freshness,
+    ) -> Result<(), Invalid> {
+        // The next epoch may have saved more, and these members would not know.
+        if certificate.head.handover.is_some() || certificate.head.epoch != committee.epoch {
+            return Err(Invalid::NotFresh);
+        }
+        committee.check_signers(freshness.attestations.iter().map(|attestation| attestation.server))?;
+        if freshness.attestations.iter().any(|attestation| attestation.position > certificate.position()) {
+            return Err(Invalid::NotFresh);
+        }
+        let root = freshness.path.root(nonce)?;
+        freshness
+            .attestations
+            .iter()
+            .try_for_each(|attestation| self.attestation(committee, root, attestation))
+    }
+}

@@ -1,0 +1,47 @@
+//! BLAKE3 hashes. A structure is hashed under a domain that names its kind, so kinds never collide.
+
+use std::{fmt, str::FromStr};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
+pub struct Hash(pub [u8; 32]);
+
+impl Hash {
+    /// The plain hash of some content, as `b3sum` prints it.
+    pub fn of_bytes(bytes: &[u8]) -> Self {
+        Self(*blake3::hash(bytes).as_bytes())
+    }
+
+    /// The hash of a value's canonical bytes. The domain, of at most 32 bytes, is the BLAKE3 key.
+    pub fn of(domain: &str, value: &(impl BorshSerialize + ?Sized)) -> Self {
+        let mut key = [0; 32];
+        key[..domain.len()].copy_from_slice(domain.as_bytes());
+        Self(*blake3::keyed_hash(&key, &encode(value)).as_bytes())
+    }
+}
+
+/// A value's canonical bytes.
+pub fn encode(value: &(impl BorshSerialize + ?Sized)) -> Vec<u8> {
+    borsh::to_vec(value).expect("writing to memory cannot fail")
+}
+
+impl fmt::Display for Hash {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.pad(&hex::encode(self.0))
+    }
+}
+
+impl fmt::Debug for Hash {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{self:.8}")
+    }
+}
+
+impl FromStr for Hash {
+    type Err = hex::FromHexError;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        hex::FromHex::from_hex(text).map(Self)
+    }
+}

@@ -1,0 +1,58 @@
+//! A ring's history is a chain of blocks: a batch of requests, and the head that it ends in.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::{
+    Ballot, ClusterId, Committee, Entry, Epoch, Hash, Height, KeyRange, Position, RingId, Time, View,
+};
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Head {
+    pub cluster: ClusterId,
+    pub ring: RingId,
+    pub range: KeyRange,
+    pub epoch: Epoch,
+    pub height: Height,
+    pub parent: Hash,
+    pub time: Time,
+    pub batch: Hash,
+    /// The root of the ring's Merkle map after the batch.
+    pub root: Hash,
+    /// Set on the last head of an epoch: the [`Head::digest_of_successors`] of what follows it.
+    pub handover: Option<Hash>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Batch {
+    /// The view in which it was first proposed.
+    pub view: View,
+    pub entries: Vec<Entry>,
+}
+
+/// Content is not part of a block: the requests name it by hash.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Block {
+    pub head: Head,
+    pub batch: Batch,
+}
+
+impl Head {
+    pub fn hash(&self) -> Hash {
+        Hash::of("keel/head/1", self)
+    }
+
+    pub fn ballot(&self, view: View) -> Ballot {
+        Ballot { position: Position { view, height: self.height }, head: self.hash() }
+    }
+
+    /// One successor is a change of members. Two are a split.
+    pub fn digest_of_successors(successors: &[Committee]) -> Hash {
+        Hash::of("keel/successors/1", successors)
+    }
+}
+
+impl Batch {
+    pub fn hash(&self) -> Hash {
+        Hash::of("keel/batch/1", self)
+    }
+}

@@ -1,0 +1,56 @@
+//! Everything that a client checks: keys, heads, certificates, versions, the Merkle map, chunk trees.
+//!
+//! Nothing here does IO or reads a clock. A value from outside is a claim until the [`Verifier`] has
+//! wrapped it in [`Verified`].
+
+pub mod catalog;
+pub mod content;
+pub mod limits;
+pub mod map;
+pub mod state;
+
+mod blob;
+mod committee;
+mod directory;
+mod founding;
+mod fresh;
+mod hash;
+mod head;
+mod ids;
+mod keys;
+mod lineage;
+mod order;
+mod pass;
+mod query;
+mod quorum;
+mod receipt;
+mod request;
+mod seal;
+mod statement;
+mod time;
+mod verifier;
+mod version;
+
+pub use blob::Blob;
+pub use committee::{Committee, Key, KeyRange, Member};
+pub use directory::Directory;
+pub use founding::{Founding, RingPlan, Role, Server, Site};
+pub use fresh::{Attestation, Freshness};
+pub use hash::{Hash, encode};
+pub use head::{Batch, Block, Head};
+pub use ids::{
+    ClusterId, Epoch, Height, ProjectId, RequestId, RingId, ServerId, SiteId, VersionNumber, View,
+};
+pub use keys::{PublicKey, SecretKey, Signature};
+pub use lineage::{Lineage, Succession};
+pub use order::{Administrators, Command, Order};
+pub use pass::Pass;
+pub use query::{Answer, Found, Listed, Proof, Query};
+pub use quorum::{Certificate, Quorum};
+pub use receipt::Receipt;
+pub use request::{Condition, Entry, Op, Outcome, Refusal, Request, RequestKey, Right, SignedRequest};
+pub use seal::{MerklePath, Seal, merkle_paths};
+pub use statement::{Ballot, Claim, Phase, Position, Statement};
+pub use time::Time;
+pub use verifier::{Invalid, Verified, Verifier};
+pub use version::{Metadata, Version};

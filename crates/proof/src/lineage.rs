@@ -1,0 +1,76 @@
+//! The chain of epochs that leads from a ring's founding to its present members.
+
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::{Certificate, Committee, Epoch, Head, Invalid, Verifier};
+
+/// How one epoch gave way to the next.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Succession {
+    /// The old members certified a last head that names their successors.
+    Handover { certificate: Certificate, successors: Vec<Committee> },
+}
+
+/// Verified by construction. Clones are cheap.
+#[derive(Clone, Debug)]
+pub struct Lineage {
+    committees: Arc<Vec<Arc<Committee>>>,
+    successions: Arc<Vec<Succession>>,
+}
+
+impl Succession {
+    /// The head that the old epoch ended in, and that the new one builds on.
+    pub fn last_head(&self) -> &Head {
+        match self {
+            Self::Handover { certificate, .. } => &certificate.head,
+        }
+    }
+}
+
+impl Lineage {
+    pub(crate) fn new(founded: Arc<Committee>) -> Self {
+        Self { committees: Arc::new(vec![founded]), successions: Arc::default() }
+    }
+
+    /// The newest committee known.
+    pub fn committee(&self) -> &Arc<Committee> {
+        self.committees.last().expect("a lineage starts with its founders")
+    }
+
+    pub fn committee_at(&self, epoch: Epoch) -> Option<&Arc<Committee>> {
+        self.committees.get(usize::try_from(epoch.0).ok()?)
+    }
+
+    /// What someone who knows `epoch` needs in order to reach the present. The first ended that epoch.
+    pub fn since(&self, epoch: Epoch) -> &[Succession] {
+        usize::try_from(epoch.0).ok().and_then(|known| self.successions.get(known..)).unwrap_or_default()
+    }
+
+    /// Follows as many of these successions as are new. Those before a bad one are kept.
+    pub fn extend(&mut self, verifier: &Verifier, successions: &[Succession]) -> Result<(), Invalid> {
+        for succession in successions {
+            if succession.last_head().epoch >= self.committee().epoch {
+                let next = self.successor(verifier, succession)?;
+                Arc::make_mut(&mut self.committees).push(Arc::new(next));
+                Arc::make_mut(&mut self.successions).push(succession.clone());
+            }
+        }
+        Ok(())
+    }
+
+    fn successor(&self, verifier: &Verifier, succession: &Succession) -> Result<Committee, Invalid> {
+        let current = self.committee();
+        let Succession::Handover { certificate, successors } = succession;
+        let certificate = verifier.certificate(current, certificate.clone())?;
+        if certificate.head.handover != Some(Head::digest_of_successors(successors)) {
+            return Err(Invalid::Malformed("a handover names other successors"));
+        }
+        let next =
+            successors.iter().find(|next| next.ring == current.ring && next.epoch == current.epoch.next());
+        let next = next.ok_or(Invalid::Malformed("a handover does not continue its ring"))?;
+        next.check_shape()?;
+        Ok(next.clone())
+    }
+}

@@ -1,0 +1,68 @@
+//! What the administrators may order. An order needs a threshold of their keys.
+
+use std::collections::BTreeSet;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::catalog::Record;
+use crate::{ClusterId, Hash, Invalid, PublicKey, SecretKey, Signature, Verified, Verifier, VersionNumber};
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Administrators {
+    pub keys: BTreeSet<PublicKey>,
+    pub threshold: u8,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Command {
+    /// Writes records to the catalog. Each names the version that it replaces, or 0, against replay.
+    Publish(Vec<(VersionNumber, Record)>),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Order {
+    pub cluster: ClusterId,
+    pub command: Command,
+    pub signatures: Vec<(PublicKey, Signature)>,
+}
+
+impl Order {
+    pub fn new(cluster: ClusterId, command: Command) -> Self {
+        Self { cluster, command, signatures: Vec::new() }
+    }
+
+    pub fn digest(&self) -> Hash {
+        Hash::of("keel/order/1", &(self.cluster, &self.command))
+    }
+
+    pub fn signed_by(mut self, administrator: &SecretKey) -> Self {
+        self.signatures.push((administrator.public(), administrator.sign(&self.digest())));
+        self
+    }
+}
+
+impl Verifier {
+    pub fn order<'a>(
+        &self,
+        cluster: ClusterId,
+        administrators: &Administrators,
+        order: &'a Order,
+    ) -> Result<Verified<&'a Command>, Invalid> {
+        if order.cluster != cluster {
+            return Err(Invalid::Cluster);
+        }
+        let digest = order.digest();
+        let mut signers = BTreeSet::new();
+        for (key, signature) in &order.signatures {
+            if administrators.keys.contains(key) && signers.insert(key) {
+                self.signature(key, &digest, signature)?;
+            }
+        }
+        let (found, needed) = (signers.len(), usize::from(administrators.threshold.max(1)));
+        if found < needed {
+            Err(Invalid::TooFewSigners { found, needed })
+        } else {
+            Ok(Verified(&order.command))
+        }
+    }
+}

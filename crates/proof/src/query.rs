@@ -1,0 +1,77 @@
+//! What can be asked of a ring's state, and the one form that every answer takes.
+//!
+//! An answer is a certificate and the nodes that a lookup visits. To verify it is to run the same
+//! lookup over those nodes.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::{
+    Blob, Certificate, Head, Invalid, Key, Outcome, ProjectId, PublicKey, RequestKey, Right, Succession,
+};
+use crate::{Verified, Version, VersionNumber};
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Query {
+    Latest(Key),
+    Version(Key, VersionNumber),
+    /// Newest first, from the version below `before`.
+    History {
+        key: Key,
+        before: Option<VersionNumber>,
+        limit: u32,
+    },
+    /// The live files whose path starts with `prefix.path`, from the path `from` on. With a delimiter,
+    /// all those that share the next part of their path appear as one folder.
+    List {
+        prefix: Key,
+        from: String,
+        delimiter: Option<String>,
+        limit: u32,
+    },
+    Outcome(RequestKey),
+    /// A user's right in a project, which also proves a denial.
+    Right(ProjectId, PublicKey),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Found {
+    /// To `Latest` and `Version`. A delete is a version.
+    Version(Option<Version>),
+    History(Vec<Version>),
+    /// `next` is the `from` of the following page. A page may be short, or empty, and not the last.
+    Page {
+        items: Vec<Listed>,
+        next: Option<String>,
+    },
+    Outcome(Option<Outcome>),
+    Right(Option<Right>),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Listed {
+    File { path: String, version: Version },
+    Folder { path: String },
+}
+
+/// The encoded nodes of the Merkle map that one lookup visits.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Proof(pub Vec<Blob>);
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Answer {
+    /// From the epoch that the asker knew to the newest that the server knows.
+    pub successions: Vec<Succession>,
+    pub certificate: Certificate,
+    pub proof: Proof,
+}
+
+impl Verified<Certificate> {
+    /// What the certified state says to `query`. A query outside the head's range is invalid.
+    pub fn lookup(&self, query: &Query, proof: &Proof) -> Result<Verified<Found>, Invalid> {
+        lookup(&self.head, query, proof).map(Verified)
+    }
+}
+
+fn lookup(_head: &Head, _query: &Query, _proof: &Proof) -> Result<Found, Invalid> {
+    todo!()
+}

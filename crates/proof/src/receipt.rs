@@ -1,0 +1,34 @@
+//! A member's word that it has synced every chunk of some content. It is a lease, and names its end.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::content::Content;
+use crate::{Claim, Committee, Epoch, Invalid, ProjectId, Seal, ServerId, Statement, Time, Verifier};
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Receipt {
+    pub server: ServerId,
+    /// When it was given. It holds in later epochs for as long as the member keeps its voting key.
+    pub epoch: Epoch,
+    pub expires: Time,
+    pub seal: Seal,
+}
+
+impl Verifier {
+    /// Checks one receipt for a head stamped `at`.
+    pub fn receipt(
+        &self,
+        committee: &Committee,
+        project: ProjectId,
+        content: Content,
+        at: Time,
+        receipt: &Receipt,
+    ) -> Result<(), Invalid> {
+        if receipt.expires < at {
+            return Err(Invalid::Expired);
+        }
+        let claim = Claim::Receipt { project, content, expires: receipt.expires };
+        let statement = Statement { epoch: receipt.epoch, ..committee.statement(claim) };
+        self.seal(&committee.member(receipt.server)?.voting, &statement, &receipt.seal)
+    }
+}

@@ -1,0 +1,178 @@
+//! An update as its author signs it, and how it can end.
+//!
+//! A request's id is the hash of the signed bytes, and a retry never signs anew. Receipts travel
+//! outside those bytes, so that they can be renewed without making a second request.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::catalog::Fact;
+use crate::content::Content;
+use crate::limits::{INLINE_BYTES, METADATA_BYTES, PATH_BYTES};
+use crate::{
+    ClusterId, Epoch, Hash, Invalid, Key, Metadata, Order, PublicKey, Receipt, RequestId, SecretKey,
+};
+use crate::{Signature, Time, Verified, Verifier, VersionNumber};
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Request {
+    pub cluster: ClusterId,
+    pub author: PublicKey,
+    pub expires: Time,
+    /// Tells apart two requests that are otherwise the same.
+    pub nonce: u64,
+    /// The file. For an operation on a whole project or ring, any key of it, which picks the ring.
+    pub key: Key,
+    pub op: Op,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Op {
+    Save {
+        condition: Condition,
+        content: Content,
+        metadata: Metadata,
+    },
+    Delete {
+        condition: Condition,
+    },
+    /// An owner sets users' rights in the project. `None` takes a right away.
+    Share {
+        grants: Vec<(PublicKey, Option<Right>)>,
+    },
+    /// Brings one of the catalog's records into the ring: a new project, or a revoked user.
+    Import(Box<Fact>),
+    /// Carries the administrators' order.
+    Order(Box<Order>),
+    /// A member that lost its vote log asks, under its identity key, to end this epoch for a new key.
+    Rekey {
+        epoch: Epoch,
+        voting: PublicKey,
+    },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Condition {
+    Always,
+    /// The file never existed, or its latest version is a delete.
+    Absent,
+    /// The latest version, which may be a delete or 0, has this number.
+    Version(VersionNumber),
+}
+
+/// Each right includes those before it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub enum Right {
+    Read,
+    Write,
+    Own,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct SignedRequest {
+    pub request: Request,
+    pub signature: Signature,
+}
+
+/// A request in a batch.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Entry {
+    pub signed: SignedRequest,
+    /// For content too large to ride along: from 2f+1 members, in rising order of server.
+    pub receipts: Vec<Receipt>,
+}
+
+/// Where a request's outcome is kept. Expiry comes first, so inserts stay local and pruning is a range.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
+pub struct RequestKey {
+    pub expires: Time,
+    pub id: RequestId,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Outcome {
+    /// The version that the update made, or 0 for an operation that makes none.
+    Saved(VersionNumber),
+    /// The condition failed against this latest version.
+    Conflict {
+        latest: VersionNumber,
+        live: bool,
+    },
+    /// A delete found nothing to delete. The number is that of the earlier delete, or 0.
+    Absent(VersionNumber),
+    Refused(Refusal),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, thiserror::Error)]
+pub enum Refusal {
+    #[error("there is no such project")]
+    NoProject,
+    #[error("you lack the right to do this; ask an owner of the project")]
+    Denied,
+    #[error("the project is over its quota")]
+    Quota,
+    #[error("it no longer applies to the ring's present state")]
+    Outdated,
+    #[error("it is not a valid operation here")]
+    Invalid,
+}
+
+impl Request {
+    pub fn id(&self) -> RequestId {
+        RequestId(Hash::of("keel/request/1", self))
+    }
+
+    pub fn request_key(&self) -> RequestKey {
+        RequestKey { expires: self.expires, id: self.id() }
+    }
+
+    pub fn sign(self, author: &SecretKey) -> SignedRequest {
+        SignedRequest { signature: author.sign(&self.id().0), request: self }
+    }
+
+    /// The content that must ride in this request's batch, if any.
+    pub fn inline_content(&self) -> Option<Content> {
+        match self.op {
+            Op::Save { content, .. } if content.size <= INLINE_BYTES => Some(content),
+            _ => None,
+        }
+    }
+
+    /// Refuses a request that no ring would take, whatever its state.
+    pub fn check_shape(&self) -> Result<(), Invalid> {
+        if self.key.path.len() > PATH_BYTES {
+            return Err(Invalid::Malformed("a path may have at most 1024 bytes"));
+        }
+        if matches!(self.op, Op::Save { .. } | Op::Delete { .. }) && self.key.path.is_empty() {
+            return Err(Invalid::Malformed("a file needs a path"));
+        }
+        if let Op::Save { content, metadata, .. } = &self.op {
+            if metadata.iter().map(|(name, value)| 8 + name.len() + value.len()).sum::<usize>()
+                > METADATA_BYTES
+            {
+                return Err(Invalid::Malformed("metadata may have at most 4096 bytes"));
+            }
+            if content.size <= INLINE_BYTES && content.depth != 0 {
+                return Err(Invalid::Malformed("small content is a single chunk"));
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Verifier {
+    /// Checks a request's shape and signature, and gives its key.
+    pub fn request(
+        &self,
+        cluster: ClusterId,
+        signed: &SignedRequest,
+    ) -> Result<Verified<RequestKey>, Invalid> {
+        let request = &signed.request;
+        if request.cluster != cluster {
+            return Err(Invalid::Cluster);
+        }
+        request.check_shape()?;
+        let key = request.request_key();
+        self.signature(&request.author, &key.id.0, &signed.signature)?;
+        Ok(Verified(key))
+    }
+}

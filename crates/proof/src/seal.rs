@@ -1,0 +1,79 @@
+//! One signature for many statements: sign the root of a Merkle tree, and give each its path.
+//!
+//! Leaves and inner nodes are hashed under different domains, and an odd node is carried up unchanged,
+//! so no two lists share a root.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::{Hash, Invalid, PublicKey, SecretKey, Signature, Statement, Verifier};
+
+/// Allows 16 million leaves.
+const PATH_STEPS: usize = 24;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct MerklePath(Vec<Sibling>);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+enum Sibling {
+    Left(Hash),
+    Right(Hash),
+}
+
+/// The root over at least one leaf, and the path of each.
+pub fn merkle_paths(leaves: &[Hash]) -> (Hash, Vec<MerklePath>) {
+    let mut paths = vec![MerklePath::default(); leaves.len()];
+    let mut level: Vec<Hash> = leaves.iter().map(leaf).collect();
+    let mut depth = 0;
+    while level.len() > 1 {
+        for (index, path) in paths.iter_mut().enumerate() {
+            let at = index >> depth;
+            let side = if at % 2 == 0 { Sibling::Right } else { Sibling::Left };
+            path.0.extend(level.get(at ^ 1).copied().map(side));
+        }
+        level =
+            level.chunks(2).map(|pair| pair.get(1).map_or(pair[0], |right| inner(&pair[0], right))).collect();
+        depth += 1;
+    }
+    (level[0], paths)
+}
+
+fn leaf(hash: &Hash) -> Hash {
+    Hash::of("keel/list/leaf/1", hash)
+}
+
+fn inner(left: &Hash, right: &Hash) -> Hash {
+    Hash::of("keel/list/inner/1", &(left, right))
+}
+
+impl MerklePath {
+    /// The root that this path leads to from `from`.
+    pub fn root(&self, from: &Hash) -> Result<Hash, Invalid> {
+        if self.0.len() > PATH_STEPS {
+            return Err(Invalid::Malformed("a Merkle path is too long"));
+        }
+        Ok(self.0.iter().fold(leaf(from), |hash, sibling| match sibling {
+            Sibling::Left(left) => inner(left, &hash),
+            Sibling::Right(right) => inner(&hash, right),
+        }))
+    }
+}
+
+/// A server's signature on one statement among the many that it sealed together.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Seal {
+    pub path: MerklePath,
+    pub signature: Signature,
+}
+
+impl Seal {
+    /// Seals one statement by itself.
+    pub fn alone(key: &SecretKey, statement: &Statement) -> Self {
+        Self { path: MerklePath::default(), signature: key.sign(&leaf(&statement.digest())) }
+    }
+}
+
+impl Verifier {
+    pub fn seal(&self, key: &PublicKey, statement: &Statement, seal: &Seal) -> Result<(), Invalid> {
+        self.signature(key, &seal.path.root(&statement.digest())?, &seal.signature)
+    }
+}

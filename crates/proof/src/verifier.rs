@@ -1,0 +1,95 @@
+//! The one place where a claim becomes a fact.
+//!
+//! [`Verified`] has no public constructor and cannot be decoded. The [`Verifier`] remembers what it has
+//! found good, which changes no answer. So any thread may check a signature ahead of the protocol
+//! logic, which then repeats the check for the price of a lookup.
+
+use std::{ops::Deref, sync::Arc};
+
+use quick_cache::sync::Cache;
+
+use crate::{Epoch, Hash, PublicKey, RingId, ServerId, Signature};
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Verified<T>(pub(crate) T);
+
+impl<T> Verified<T> {
+    pub fn into_inner(self) -> T {
+        self.0
+    }
+}
+
+impl<T> Deref for Verified<T> {
+    type Target = T;
+
+    fn deref(&self) -> &T {
+        &self.0
+    }
+}
+
+/// Why something from outside was not believed.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Invalid {
+    #[error("a signature does not verify")]
+    Signature,
+    #[error("it belongs to another cluster")]
+    Cluster,
+    #[error("it is of ring {found}, not ring {expected}")]
+    Ring { expected: RingId, found: RingId },
+    #[error("it is of epoch {found}, not epoch {expected}")]
+    Epoch { expected: Epoch, found: Epoch },
+    #[error("it lies outside the ring's key range")]
+    Range,
+    #[error("server {0} is not a member of the ring")]
+    Stranger(ServerId),
+    #[error("server {0} signed twice, or out of order")]
+    RepeatedSigner(ServerId),
+    #[error("it has {found} of the {needed} signatures needed")]
+    TooFewSigners { found: usize, needed: usize },
+    #[error("its votes are prepares, which are not final")]
+    NotCommitted,
+    #[error("its head is older than what the members attested")]
+    NotFresh,
+    #[error("its proof does not lead to the certified root")]
+    Proof,
+    #[error("its content does not match the hash")]
+    Content,
+    #[error("it has expired")]
+    Expired,
+    #[error("it is malformed: {0}")]
+    Malformed(&'static str),
+}
+
+/// Clones share one memory.
+#[derive(Clone)]
+pub struct Verifier {
+    good: Arc<Cache<Hash, ()>>,
+}
+
+impl Default for Verifier {
+    /// Remembers a few seconds of a busy server's signatures, in a few megabytes.
+    fn default() -> Self {
+        Self { good: Arc::new(Cache::new(1 << 16)) }
+    }
+}
+
+impl Verifier {
+    pub fn signature(&self, key: &PublicKey, digest: &Hash, signature: &Signature) -> Result<(), Invalid> {
+        self.once(Hash::of("keel/memo/signature", &(key, digest, signature)), || {
+            key.signed(digest, signature).then_some(()).ok_or(Invalid::Signature)
+        })
+    }
+
+    /// Runs `check` unless it passed before. `subject` must cover everything that the check reads.
+    pub(crate) fn once(
+        &self,
+        subject: Hash,
+        check: impl FnOnce() -> Result<(), Invalid>,
+    ) -> Result<(), Invalid> {
+        if self.good.get(&subject).is_none() {
+            check()?;
+            self.good.insert(subject, ());
+        }
+        Ok(())
+    }
+}

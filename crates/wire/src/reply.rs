@@ -1,0 +1,48 @@
+//! What servers send to clients. Only an answer's evidence is believed; the rest is advice.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use keel_proof::content::Slice;
+use keel_proof::{Answer, Epoch, Freshness, Head, Proof, Receipt, Seal, Succession, Time, View};
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Reply {
+    /// To a read; and to an update, as the answer to the query for its outcome.
+    Answer {
+        answer: Answer,
+        freshness: Option<Freshness>,
+        slice: Option<Slice>,
+    },
+    /// The sender's commit vote for the head that holds an awaited outcome, and the proof of that outcome.
+    Vote {
+        view: View,
+        head: Box<Head>,
+        seal: Seal,
+        proof: Proof,
+    },
+    /// The reader may not read this project: the answer is to the query for their right.
+    Denied(Answer),
+    Slice(Slice),
+    Receipt(Receipt),
+    Declined(Declined),
+}
+
+/// One server's word for why it gives no answer. It is never an outcome.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, thiserror::Error)]
+pub enum Declined {
+    #[error("is busy")]
+    Busy,
+    /// With the time of the newest head that it holds.
+    #[error("is behind the ring")]
+    Behind(Option<Time>),
+    #[error("cannot reach a quorum of the ring")]
+    NoQuorum,
+    #[error("does not serve this ring")]
+    NotHere(Vec<Succession>),
+    #[error("could not get the content")]
+    NoContent,
+    #[error("is out of disk space")]
+    Full,
+    /// With the epoch that it judged in.
+    #[error("says that the request is invalid: {1}")]
+    Invalid(Epoch, String),
+}

@@ -1,0 +1,140 @@
+//! Messages to a primary's part in its rings.
+
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use keel_proof::{
+    Ballot, Blob, Block, Certificate, Entry, Epoch, Hash, Height, Phase, Quorum, RequestKey, RingId,
+};
+use keel_proof::{Seal, ServerId, Succession, View};
+
+use crate::{Lane, Tag};
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum ToRing {
+    /// From a client: order this update, and answer as for `Await`. A member that does not lead
+    /// forwards it, and times the leader on it.
+    Submit { asker: Asker, update: Update },
+    /// From a client: answer once this request has a certified outcome. With `early`, also send the
+    /// commit vote as it is cast, so that a client with no member nearby can assemble the certificate.
+    Await { asker: Asker, request: RequestKey, early: bool },
+    /// From a server with fresh reads waiting: attest your position under this nonce.
+    Attest { ring: RingId, nonce: Hash },
+    /// From another member.
+    Member { ring: RingId, epoch: Epoch, message: ToMember },
+    /// From another primary, many times a second: it is alive, and stands here in the rings they share.
+    Pulse(Vec<Progress>),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Asker {
+    pub tag: Tag,
+    pub ring: RingId,
+    /// The newest epoch that the client knows.
+    pub epoch: Epoch,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Update {
+    pub entry: Entry,
+    /// The request's inline content, or empty if it has none.
+    pub content: Blob,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum ToMember {
+    /// Unsigned: the link vouches for it.
+    Propose {
+        view: View,
+        parcel: Parcel,
+    },
+    Vote(Vote),
+    Forward(Update),
+    /// "I would rather be in this view." The sender keeps voting.
+    Complain(View),
+    ViewChange {
+        signed: ViewChange,
+        lock: Option<Arc<Quorum>>,
+    },
+    NewView(NewView),
+    /// Asks for the block with this head, and its ancestors higher than `above`.
+    Fetch {
+        head: Hash,
+        above: Height,
+    },
+    /// Newest first. Empty if the sender does not hold the block.
+    Fetched {
+        head: Hash,
+        parcels: Vec<Parcel>,
+    },
+    /// Asks for a `Standing`.
+    Inquire {
+        nonce: Hash,
+    },
+    Standing(Box<Standing>),
+}
+
+/// A block, with one blob for each entry: its inline content, or empty if it has none or was not saved.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Parcel {
+    pub block: Arc<Block>,
+    pub contents: Vec<Blob>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Vote {
+    pub phase: Phase,
+    pub ballot: Ballot,
+    pub seal: Seal,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ViewChange {
+    pub view: View,
+    pub lock: Option<Ballot>,
+    pub seal: Seal,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct NewView {
+    pub view: View,
+    /// From 2f+1 members, in rising order of server.
+    pub changes: Vec<(ServerId, ViewChange)>,
+    /// The proof of the highest lock among them. Without one, the base is where the epoch began.
+    pub base: Option<Arc<Quorum>>,
+}
+
+/// All that a member can prove about where its ring stands.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Standing {
+    pub nonce: Hash,
+    /// From the asker's epoch on.
+    pub successions: Vec<Succession>,
+    pub certificate: Option<Certificate>,
+    pub lock: Option<Arc<Quorum>>,
+    /// The asker's own latest votes and view change, which show it a disk that was rolled back.
+    pub your_votes: Vec<Vote>,
+    pub your_view_change: Option<ViewChange>,
+}
+
+/// A member's own word, used only to decide whom to ask for proof.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Progress {
+    pub ring: RingId,
+    pub epoch: Epoch,
+    pub view: View,
+    pub certified: Height,
+    /// Whether it is caught up and voting, and so fit to lead.
+    pub fit: bool,
+}
+
+impl ToRing {
+    pub fn lane(&self) -> Lane {
+        match self {
+            Self::Submit { .. } | Self::Await { .. } => Lane::Batches,
+            Self::Member { message: ToMember::Propose { .. } | ToMember::Forward(_), .. } => Lane::Batches,
+            Self::Member { message: ToMember::Fetched { .. }, .. } => Lane::Bulk,
+            Self::Member { .. } | Self::Attest { .. } | Self::Pulse(_) => Lane::Votes,
+        }
+    }
+}
