@@ -1,0 +1,27 @@
+//! Why a store cannot open, or cannot go on. Damage is not among the reasons: what is damaged is dropped.
+
+use std::io;
+use std::path::{Path, PathBuf};
+
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    #[error("another server is using {0}: stop it, or give this one a folder of its own")]
+    Locked(PathBuf),
+    #[error("{0} already holds a vote log: found a server only in a new folder")]
+    Founded(PathBuf),
+    #[error("{folder} is in disk format {found}, and this version of Keel reads {known}: upgrade Keel")]
+    Format { folder: PathBuf, found: u32, known: u32 },
+    #[error("the disk under {0} is full: free some space and start the server again; nothing saved is lost")]
+    Full(PathBuf),
+    #[error("the disk under {folder} failed: {source}; check it before starting the server again")]
+    Disk { folder: PathBuf, source: io::Error },
+}
+
+impl Error {
+    pub(crate) fn at(folder: &Path, source: io::Error) -> Self {
+        match source.kind() {
+            io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded => Self::Full(folder.into()),
+            _ => Self::Disk { folder: folder.into(), source },
+        }
+    }
+}
