@@ -62,18 +62,23 @@ impl Directory {
         self.rings.values().find(|committee| committee.range.contains(key)).map(|committee| committee.ring)
     }
 
+    /// The rings in which a project with this home and f may be born.
+    pub fn rings_for(&self, home: SiteId, faults: u8) -> Vec<RingId> {
+        let fits = |ring: &&Arc<Committee>| {
+            ring.ring != RingId::CATALOG
+                && ring.members[0].site == home
+                && ring.faults() == usize::from(faults)
+        };
+        self.rings.values().filter(fits).map(|ring| ring.ring).collect()
+    }
+
     pub fn site_named(&self, name: &str) -> Option<SiteId> {
         self.sites.values().find(|site| site.name == name).map(|site| site.id)
     }
 
     /// The usual one-way delay.
     pub fn delay(&self, a: SiteId, b: SiteId) -> Duration {
-        let listed = |from: SiteId, to: SiteId| {
-            self.sites.get(&from)?.round_trips_ms.iter().find(|(site, _)| *site == to).map(|(_, ms)| *ms)
-        };
-        let ms =
-            if a == b { 0 } else { listed(a, b).or_else(|| listed(b, a)).unwrap_or(DEFAULT_ROUND_TRIP_MS) };
-        Duration::from_millis(ms.into()) / 2
+        Duration::from_millis(round_trip_ms(|id| self.sites.get(&id), a, b).into()) / 2
     }
 
     /// What the network alone makes a save wait: to the leader, propose, prepare, and the commit votes
@@ -99,4 +104,10 @@ impl Directory {
             sites().zip(&proposed).map(|(site, at)| heard(&proposed, site).max(*at)).collect();
         heard(&prepared, client)
     }
+}
+
+/// Either site may list it.
+pub(crate) fn round_trip_ms<'a>(site: impl Fn(SiteId) -> Option<&'a Site>, a: SiteId, b: SiteId) -> u16 {
+    let listed = |from, to| site(from)?.round_trips_ms.iter().find(|(id, _)| *id == to).map(|(_, ms)| *ms);
+    if a == b { 0 } else { listed(a, b).or_else(|| listed(b, a)).unwrap_or(DEFAULT_ROUND_TRIP_MS) }
 }

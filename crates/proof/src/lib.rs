@@ -18,6 +18,7 @@ mod hash;
 mod head;
 mod ids;
 mod keys;
+mod layout;
 mod lineage;
 mod order;
 mod pass;
@@ -43,6 +44,7 @@ pub use ids::{
     ClusterId, Epoch, Height, ProjectId, RequestId, RingId, ServerId, SiteId, VersionNumber, View,
 };
 pub use keys::{PublicKey, SecretKey, Signature};
+pub use layout::Layout;
 pub use lineage::{Lineage, Succession};
 pub use order::{Administrators, Command, Order};
 pub use pass::Pass;
