@@ -1,10 +1,34 @@
 //! A file's bytes, as a tree of chunks named by their BLAKE3 hashes.
+//!
+//! - A file of up to [`CHUNK_BYTES`] is one data chunk, so its root is what `b3sum` prints.
+//! - A larger one is cut where its bytes say ([`Builder`]), so that an edit makes few new chunks.
+//! - An index chunk lists the hash and size of each child. Its author may be hostile: a [`Walk`]
+//!   checks every index that it opens.
+//! - Any range of a chunk verifies without the rest ([`Slice`]).
 
-use std::ops::Range;
+mod build;
+mod index;
+mod slice;
+#[cfg(test)]
+mod tests;
+mod walk;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{Blob, Hash, Invalid, ProjectId, Verified};
+use crate::{Blob, Hash, Invalid, ProjectId};
+
+pub use build::{Builder, split};
+pub use slice::{Slice, Slicer};
+pub use walk::{Need, Piece, Walk};
+
+/// No chunk is larger.
+pub const CHUNK_BYTES: u64 = 1024 * 1024;
+
+/// 4 TiB, which bounds what a walk has to remember.
+pub const CONTENT_BYTES: u64 = 1 << 42;
+
+/// Enough for [`CONTENT_BYTES`] with the smallest chunks and indexes that a builder makes.
+const MAX_DEPTH: u8 = 5;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
 pub struct Content {
@@ -21,26 +45,31 @@ pub struct ChunkId {
     pub hash: Hash,
 }
 
-/// A range of one chunk, with what it takes to verify it against the chunk's hash.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Slice(pub Blob);
+/// A data or index chunk, with its hash.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Chunk {
+    pub hash: Hash,
+    pub bytes: Blob,
+}
 
 impl Content {
     /// Content that is a single chunk.
     pub fn of_chunk(bytes: &[u8]) -> Self {
         Self { size: bytes.len() as u64, root: Hash::of_bytes(bytes), depth: 0 }
     }
+
+    /// Refuses content that no chunks could make up.
+    pub fn check_shape(&self) -> Result<(), Invalid> {
+        let most = if self.depth == 0 { CHUNK_BYTES } else { CONTENT_BYTES };
+        if self.size > most || self.depth > MAX_DEPTH {
+            return Err(Invalid::Malformed("content is too large or too deep"));
+        }
+        Ok(())
+    }
 }
 
-#[allow(unused_variables)]
-impl Slice {
-    /// `range` is clamped to the chunk.
-    pub fn cut(chunk: &Blob, range: Range<u64>) -> Self {
-        todo!()
-    }
-
-    /// Exactly the bytes of `range`, clamped to the chunk of this hash and size.
-    pub fn verify(&self, hash: Hash, size: u64, range: Range<u64>) -> Result<Verified<Blob>, Invalid> {
-        todo!()
+impl Chunk {
+    pub fn new(bytes: Blob) -> Self {
+        Self { hash: Hash::of_bytes(&bytes), bytes }
     }
 }

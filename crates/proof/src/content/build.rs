@@ -1,0 +1,55 @@
+//! Cutting a stream of bytes into chunks, in bounded memory and without knowing its length.
+
+use bytes::{Bytes, BytesMut};
+use fastcdc::v2020::FastCDC;
+
+use super::index::Indexer;
+use super::{CHUNK_BYTES, Chunk, Content};
+use crate::Blob;
+
+const MAX_BYTES: usize = CHUNK_BYTES as usize;
+const USUAL_BYTES: usize = MAX_BYTES / 2;
+const MIN_BYTES: usize = MAX_BYTES / 4;
+
+/// The same bytes make the same chunks, however they are pushed. Children come out before parents.
+#[derive(Default)]
+pub struct Builder {
+    uncut: BytesMut,
+    indexer: Indexer,
+}
+
+/// The chunks of a file that is all in memory. They share its bytes.
+pub fn split(file: Blob) -> (Content, Vec<Chunk>) {
+    let (mut rest, mut indexer, mut chunks) = (file.0, Indexer::default(), Vec::new());
+    while rest.len() > MAX_BYTES {
+        emit(rest.split_to(boundary(&rest)), &mut indexer, &mut chunks);
+    }
+    emit(rest, &mut indexer, &mut chunks);
+    (indexer.finish(&mut chunks), chunks)
+}
+
+impl Builder {
+    pub fn push(&mut self, bytes: &[u8], out: &mut Vec<Chunk>) {
+        self.uncut.extend_from_slice(bytes);
+        while self.uncut.len() > MAX_BYTES {
+            let data = self.uncut.split_to(boundary(&self.uncut));
+            emit(data.freeze(), &mut self.indexer, out);
+        }
+    }
+
+    pub fn finish(mut self, out: &mut Vec<Chunk>) -> Content {
+        emit(self.uncut.freeze(), &mut self.indexer, out);
+        self.indexer.finish(out)
+    }
+}
+
+/// The length of the first chunk of `bytes`.
+fn boundary(bytes: &[u8]) -> usize {
+    FastCDC::new(bytes, MIN_BYTES, USUAL_BYTES, MAX_BYTES).cut(0, MAX_BYTES).1
+}
+
+fn emit(data: Bytes, indexer: &mut Indexer, out: &mut Vec<Chunk>) {
+    let content = Content::of_chunk(&data);
+    out.push(Chunk { hash: content.root, bytes: data.into() });
+    indexer.push(content, out);
+}

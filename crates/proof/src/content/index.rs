@@ -1,0 +1,78 @@
+//! Index chunks: the list of a subtree's children, each by hash and size.
+
+use super::{Chunk, Content};
+use crate::{Hash, Invalid, encode};
+
+/// At 40 bytes a child, both edges of any range in a terabyte cost under 64 KiB of index.
+const MAX_CHILDREN: usize = 192;
+const MIN_CHILDREN: usize = 48;
+
+/// Past the least, one child in this many ends its index.
+const ENDING_ODDS: u8 = 64;
+
+/// The children of `parent`, from its index chunk.
+pub(super) fn children(parent: Content, index: &[u8]) -> Result<Vec<Content>, Invalid> {
+    const MALFORMED: Invalid = Invalid::Malformed("an index chunk does not describe its content");
+    if Hash::of_bytes(index) != parent.root {
+        return Err(Invalid::Content);
+    }
+    let depth = parent.depth.checked_sub(1).ok_or(MALFORMED)?;
+    let listed: Vec<(Hash, u64)> = borsh::from_slice(index).map_err(|_| MALFORMED)?;
+    if listed.len() > MAX_CHILDREN {
+        return Err(MALFORMED);
+    }
+    let children: Vec<_> = listed.into_iter().map(|(root, size)| Content { size, root, depth }).collect();
+    children.iter().try_for_each(Content::check_shape)?;
+    let sizes = || children.iter().map(|child| child.size);
+    if sizes().any(|size| size == 0) || sizes().sum::<u64>() != parent.size {
+        return Err(MALFORMED);
+    }
+    Ok(children)
+}
+
+/// Makes the indexes over a stream of data chunks, holding one unfinished index for each level.
+///
+/// An index ends where a child's hash says, so one more chunk does not shift all the indexes after it.
+#[derive(Default)]
+pub(super) struct Indexer {
+    /// The subtrees of each depth that no index lists yet.
+    levels: Vec<Vec<Content>>,
+}
+
+impl Indexer {
+    pub fn push(&mut self, child: Content, out: &mut Vec<Chunk>) {
+        let depth = usize::from(child.depth);
+        if self.levels.len() == depth {
+            self.levels.push(Vec::new());
+        }
+        let level = &mut self.levels[depth];
+        level.push(child);
+        let chosen = level.len() >= MIN_CHILDREN && child.root.0[0].is_multiple_of(ENDING_ODDS);
+        if chosen || level.len() == MAX_CHILDREN {
+            self.close(depth, out);
+        }
+    }
+
+    /// At least one child must have been pushed.
+    pub fn finish(mut self, out: &mut Vec<Chunk>) -> Content {
+        let mut depth = 0;
+        loop {
+            match self.levels[depth][..] {
+                [root] if depth + 1 == self.levels.len() => return root,
+                [] => {}
+                _ => self.close(depth, out),
+            }
+            depth += 1;
+        }
+    }
+
+    fn close(&mut self, depth: usize, out: &mut Vec<Chunk>) {
+        let children = std::mem::take(&mut self.levels[depth]);
+        let listed: Vec<_> = children.iter().map(|child| (child.root, child.size)).collect();
+        let index = Chunk::new(encode(&listed).into());
+        let size = children.iter().map(|child| child.size).sum();
+        let parent = Content { size, root: index.hash, depth: children[0].depth + 1 };
+        out.push(index);
+        self.push(parent, out);
+    }
+}
