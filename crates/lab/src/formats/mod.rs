@@ -1,0 +1,9 @@
+//! The files that the lab reads and writes. Other tools use them too: add keys freely, and rename none.
+
+pub mod history;
+pub mod hosts;
+pub mod run_info;
+pub mod topology;
+pub mod workload;
+
+mod document;

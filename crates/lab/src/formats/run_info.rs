@@ -1,0 +1,119 @@
+//! `run.json`: what one machine knows about a run that the history does not show.
+//!
+//! Every field may be missing. Times are from the start of the measured run.
+
+use std::fs;
+use std::io::ErrorKind;
+use std::path::Path;
+
+use anyhow::{Context, Result};
+use serde::{Deserialize, Serialize};
+
+use super::topology::Topology;
+use super::workload::{FaultKind, Workload};
+
+const FILE: &str = "run.json";
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default)]
+pub struct RunInfo {
+    pub command: String,
+    pub machine: String,
+    pub cores: usize,
+    /// When the measured run began.
+    pub start_unix_us: i64,
+    /// `builtin`, `netem` or `none`.
+    pub wan: String,
+    pub workload: Option<Workload>,
+    /// With `delay_scale` applied.
+    pub topology: Option<Topology>,
+    pub echoes: Vec<Echo>,
+    pub faults: Vec<BoundFault>,
+    pub leader_changes: Vec<LeaderChange>,
+    pub resources: Vec<Resources>,
+    /// How late the load began its operations, in microseconds: all of them, or a fair sample.
+    /// If it is empty, the report takes `start_us - due_us` from the history.
+    pub lateness_us: Vec<i64>,
+    pub spread: Vec<Spread>,
+    /// What else the reader should know, such as a recovery before the audit.
+    pub remarks: Vec<String>,
+    /// Why the run proves nothing. The report adds faults that met no server, and attacks that never acted.
+    pub void: Vec<String>,
+}
+
+/// A bare round trip between two sites, during the run.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Echo {
+    pub from: String,
+    pub to: String,
+    pub at_us: i64,
+    pub round_trip_us: i64,
+}
+
+/// A `[[fault]]` as it happened to this machine's servers. The report adds up those with one index.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct BoundFault {
+    pub index: usize,
+    pub kind: FaultKind,
+    pub servers: Vec<String>,
+    /// Set if it took a whole site. The users of a killed site are excused their unanswered operations.
+    pub site: Option<String>,
+    pub at_us: i64,
+    pub until_us: Option<i64>,
+    /// How often an attack did what an honest server would not.
+    pub acted: u64,
+    /// How often a client or a server rejected what the attackers sent, or deposed them.
+    pub caught: u64,
+}
+
+/// The report counts each ring, epoch and view once, however many members saw it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct LeaderChange {
+    pub at_us: i64,
+    pub ring: u64,
+    pub epoch: u64,
+    pub view: u64,
+    pub leader: String,
+}
+
+/// What one process used during the measured run.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Resources {
+    pub name: String,
+    /// `primary`, `secondary` or `clients`.
+    pub role: String,
+    pub cpu_s: f64,
+    pub peak_memory_bytes: u64,
+    /// The size of its folder at the end.
+    pub disk_bytes: u64,
+    pub sent_bytes: u64,
+}
+
+/// The time from a save's end until a plain read at another site returned it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Spread {
+    pub saved_us: i64,
+    pub from: String,
+    pub to: String,
+    /// `None` if it never did.
+    pub after_us: Option<i64>,
+}
+
+impl RunInfo {
+    /// `None` for a folder that holds a bare history.
+    pub fn read(folder: &Path) -> Result<Option<Self>> {
+        let file = folder.join(FILE);
+        let info = match fs::read(&file) {
+            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
+            bytes => bytes.and_then(|bytes| Ok(serde_json::from_slice(&bytes)?)),
+        };
+        info.map(Some).with_context(|| format!("cannot read {}", file.display()))
+    }
+
+    pub fn write(&self, folder: &Path) -> Result<()> {
+        let file = folder.join(FILE);
+        fs::write(&file, serde_json::to_vec(self)?)
+            .with_context(|| format!("cannot write {}", file.display()))
+    }
+}

@@ -1,0 +1,109 @@
+//! Merging workload files, and tracing a flaw in the result back to the file that it came from.
+
+use std::path::Path;
+
+use anyhow::Result;
+use toml::{Table, Value};
+
+use super::Workload;
+use crate::formats::document::{self, Flaw};
+use crate::formats::topology::Topology;
+
+impl Workload {
+    pub fn load(files: &[impl AsRef<Path>], topology: &Topology) -> Result<Self> {
+        let read = |file: &Path| Ok((file.display().to_string(), document::read(file)?));
+        let texts = files.iter().map(|file| read(file.as_ref())).collect::<Result<Vec<_>>>()?;
+        Self::parse(texts.iter().map(|(name, text)| (name.as_str(), text.as_str())), topology)
+    }
+
+    /// From the name and the text of each file.
+    pub fn parse<'a>(
+        files: impl IntoIterator<Item = (&'a str, &'a str)>,
+        topology: &Topology,
+    ) -> Result<Self> {
+        let mut tables = Vec::new();
+        let mut merged = Table::new();
+        for (name, text) in files {
+            let table = document::parse(name, text)?;
+            let alone = document::decode::<Self>(table.clone());
+            alone.and_then(|alone| alone.check_lists(topology)).map_err(|flaw| flaw.in_file(name))?;
+            merge(&mut merged, table.clone());
+            tables.push((name, table));
+        }
+        let whole = document::decode::<Self>(merged);
+        whole
+            .and_then(|whole| whole.check_settings(topology).map(|()| whole))
+            .map_err(|flaw| blame(flaw, &tables))
+    }
+}
+
+fn merge(earlier: &mut Table, later: Table) {
+    for (key, value) in later {
+        match (earlier.get_mut(&key), value) {
+            (Some(Value::Table(table)), Value::Table(more)) => merge(table, more),
+            (Some(Value::Array(list)), Value::Array(more)) => list.extend(more),
+            (_, value) => drop(earlier.insert(key, value)),
+        }
+    }
+}
+
+/// The last file that sets the key is at fault. If none does, its default will not do for any of them.
+fn blame(flaw: Flaw, tables: &[(&str, Table)]) -> anyhow::Error {
+    let sets = |table: &Table| {
+        let mut parts = flaw.key.split('.');
+        let first = parts.next().and_then(|part| table.get(part));
+        parts.fold(first, |value, part| value?.get(part)).is_some()
+    };
+    let all = || tables.iter().map(|(name, _)| *name).collect::<Vec<_>>().join(" + ");
+    let file =
+        tables.iter().rev().find(|(_, table)| sets(table)).map_or_else(all, |(name, _)| (*name).into());
+    flaw.in_file(&file)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn parse(first: &str, second: &str) -> Result<Workload> {
+        Workload::parse([("a.toml", first), ("b.toml", second)], &Topology::tidewater())
+    }
+
+    #[test]
+    fn later_values_win_and_lists_add_up() {
+        let stream = "[[traffic]]\nop = 'read'\nper_s = 5";
+        let first = format!("seed = 7\n[cluster]\nsign_ms = 80\nsync_ms = 1\n{stream}");
+        let workload = parse(&first, &format!("[cluster]\nsync_ms = 5\n{stream}")).unwrap();
+        assert_eq!((workload.seed, workload.cluster.sign_ms, workload.cluster.sync_ms), (7, 80.0, 5.0));
+        assert_eq!(workload.traffic.len(), 2);
+    }
+
+    #[test]
+    fn an_error_names_the_file_the_key_and_the_reason() {
+        for (text, expected) in [
+            ("[cluster]\nsing_ms = 1", "a.toml: cluster.sing_ms: unknown field"),
+            ("users = 'many'", "a.toml: users: invalid type"),
+            ("faults_tolerated = 3", "a.toml: faults_tolerated: needs 10 sites"),
+            ("[[traffic]]\nop = 'sav'\nper_s = 1", "a.toml: traffic[0].op: unknown variant"),
+            (
+                "[[traffic]]\nop = 'save'\nper_s = 1\nat_home = 2",
+                "a.toml: traffic[0].at_home: must be from 0 to 1",
+            ),
+            (
+                "[[fault]]\nat_s = 1\ndo = 'kill'\ntarget = { site = 'oslo' }",
+                "a.toml: fault[0].target.site: oslo",
+            ),
+        ] {
+            let error = parse(text, "seed = 2").unwrap_err().to_string();
+            assert!(error.starts_with(expected), "{error}");
+        }
+    }
+
+    #[test]
+    fn every_shipped_workload_loads() {
+        let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../lab/workloads");
+        for entry in folder.read_dir().unwrap() {
+            Workload::load(&[folder.join("quiet.toml"), entry.unwrap().path()], &Topology::tidewater())
+                .unwrap();
+        }
+    }
+}

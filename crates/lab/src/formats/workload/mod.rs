@@ -1,0 +1,187 @@
+//! Workload files: the cluster, its traffic and its faults.
+//!
+//! Several files merge in order: later values win, and the `[[traffic]]` and `[[fault]]` lists add up.
+//! An unknown key or a bad value is an error that names the file, the key and the reason.
+
+mod merge;
+mod validate;
+
+use std::collections::BTreeMap;
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+use super::history::Op;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields, default)]
+pub struct Workload {
+    pub seed: u64,
+    pub warmup_s: f64,
+    pub duration_s: f64,
+    pub users: u32,
+    pub projects: u32,
+    /// Saved before the run starts.
+    pub files: u64,
+    pub faults_tolerated: usize,
+    pub project_zipf: f64,
+    /// Each site's share of the traffic. Unnamed sites weigh 1.
+    pub site_weights: BTreeMap<String, f64>,
+    pub max_stale_s: f64,
+    /// A site's secondaries start with no content, and together hold this share of the preloaded bytes.
+    pub cache_share: Option<f64>,
+    pub cluster: Cluster,
+    pub preload: Preload,
+    pub traffic: Vec<Traffic>,
+    #[serde(rename = "fault")]
+    pub faults: Vec<Fault>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields, default)]
+pub struct Cluster {
+    pub primaries_per_site: u32,
+    pub secondaries_per_site: u32,
+    pub sign_ms: f64,
+    pub sync_ms: f64,
+    pub delay_scale: f64,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields, default)]
+pub struct Preload {
+    pub size: Size,
+}
+
+/// Lognormal bytes.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields, default)]
+pub struct Size {
+    pub median: u64,
+    pub sigma: f64,
+    pub max: u64,
+}
+
+/// An open-loop stream with Poisson arrivals.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Traffic {
+    pub op: Op,
+    pub per_s: f64,
+    #[serde(default)]
+    pub file_zipf: f64,
+    /// The share issued at the project's home site. Without it, the home is a site like any other.
+    pub at_home: Option<f64>,
+    /// Of the content, or of a range.
+    #[serde(default)]
+    pub size: Size,
+    /// Without it, the stream runs in the warm-up too.
+    pub from_s: Option<f64>,
+    pub until_s: Option<f64>,
+    /// Only the busiest project whose home is at this site.
+    pub project_at: Option<String>,
+    pub users: Option<u32>,
+    #[serde(default)]
+    pub recent: f64,
+    #[serde(default)]
+    pub own: f64,
+    #[serde(default)]
+    pub lost_reply: f64,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Fault {
+    pub at_s: f64,
+    pub until_s: Option<f64>,
+    #[serde(rename = "do")]
+    pub kind: FaultKind,
+    pub target: Target,
+    /// Without it, a slow leader searches for the longest delay that does not get it deposed.
+    pub delay_ms: Option<f64>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum FaultKind {
+    Kill,
+    Pause,
+    CutOff,
+    WipeDisk,
+    OldDisk,
+    CorruptDisk,
+    Silent,
+    Lie,
+    Equivocate,
+    ReplayOld,
+    SlowLeader,
+    Censor,
+    Starve,
+    FalseBusy,
+    SlowFeed,
+}
+
+/// A whole site, or servers of one role, which a site narrows.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Target {
+    pub site: Option<String>,
+    pub role: Option<TargetRole>,
+    /// Without it, one server of a role, or all of a site.
+    pub count: Option<usize>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum TargetRole {
+    Leader,
+    Primary,
+    Secondary,
+}
+
+impl Default for Workload {
+    fn default() -> Self {
+        Self {
+            seed: 1,
+            warmup_s: 0.0,
+            duration_s: 60.0,
+            users: 40,
+            projects: 8,
+            files: 0,
+            faults_tolerated: 2,
+            project_zipf: 0.0,
+            site_weights: BTreeMap::new(),
+            max_stale_s: 5.0,
+            cache_share: None,
+            cluster: Cluster::default(),
+            preload: Preload::default(),
+            traffic: Vec::new(),
+            faults: Vec::new(),
+        }
+    }
+}
+
+impl Default for Cluster {
+    fn default() -> Self {
+        Self { primaries_per_site: 1, secondaries_per_site: 2, sign_ms: 0.0, sync_ms: 0.0, delay_scale: 1.0 }
+    }
+}
+
+impl Default for Size {
+    fn default() -> Self {
+        Self { median: 4096, sigma: 0.0, max: 1 << 40 }
+    }
+}
+
+impl FaultKind {
+    /// Whether an adversary inside the server carries it out.
+    pub fn is_attack(self) -> bool {
+        self >= Self::Silent
+    }
+}
+
+impl fmt::Display for FaultKind {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.serialize(f)
+    }
+}

@@ -1,0 +1,114 @@
+//! The values that a workload may hold.
+
+use super::{Fault, FaultKind, Size, Traffic, Workload};
+use crate::formats::document::{Flaw, require};
+use crate::formats::topology::Topology;
+
+impl Workload {
+    /// For the merged whole, since a later file may replace a value.
+    pub(super) fn check_settings(&self, topology: &Topology) -> Result<(), Flaw> {
+        let (f, sites) = (self.faults_tolerated, topology.sites.len());
+        require((1..=3).contains(&f), "faults_tolerated", "must be 1, 2 or 3")?;
+        let too_few = format!("needs {} sites, and the topology has {sites}", 3 * f + 1);
+        require(sites > 3 * f, "faults_tolerated", too_few)?;
+        positive(self.duration_s, "duration_s")?;
+        positive(self.users.into(), "users")?;
+        positive(self.projects.into(), "projects")?;
+        positive(self.max_stale_s, "max_stale_s")?;
+        positive(self.cluster.primaries_per_site.into(), "cluster.primaries_per_site")?;
+        not_negative(self.warmup_s, "warmup_s")?;
+        not_negative(self.project_zipf, "project_zipf")?;
+        not_negative(self.cache_share.unwrap_or_default(), "cache_share")?;
+        not_negative(self.cluster.sign_ms, "cluster.sign_ms")?;
+        not_negative(self.cluster.sync_ms, "cluster.sync_ms")?;
+        not_negative(self.cluster.delay_scale, "cluster.delay_scale")?;
+        for (name, weight) in &self.site_weights {
+            let key = format!("site_weights.{name}");
+            site(Some(name), &key, topology)?;
+            not_negative(*weight, &key)?;
+        }
+        let weightless = |name| self.site_weights.get(name) == Some(&0.0);
+        require(!topology.sites.iter().all(weightless), "site_weights", "leaves no site with traffic")?;
+        self.preload.size.check().map_err(within("preload".into()))
+    }
+
+    /// For each file alone, so that an index is one that its author can find.
+    pub(super) fn check_lists(&self, topology: &Topology) -> Result<(), Flaw> {
+        for (index, stream) in self.traffic.iter().enumerate() {
+            stream.check(topology).map_err(within(format!("traffic[{index}]")))?;
+        }
+        for (index, fault) in self.faults.iter().enumerate() {
+            fault.check(topology).map_err(within(format!("fault[{index}]")))?;
+        }
+        Ok(())
+    }
+}
+
+impl Traffic {
+    fn check(&self, topology: &Topology) -> Result<(), Flaw> {
+        not_negative(self.per_s, "per_s")?;
+        not_negative(self.file_zipf, "file_zipf")?;
+        share(self.at_home.unwrap_or_default(), "at_home")?;
+        share(self.recent, "recent")?;
+        share(self.own, "own")?;
+        share(self.lost_reply, "lost_reply")?;
+        require(self.recent + self.own <= 1.0 + 1e-9, "own", "adds up with recent to more than 1")?;
+        let update = self.op.is_update();
+        require(!update || self.recent == 0.0, "recent", "is for reads only")?;
+        require(!update || self.own == 0.0, "own", "is for reads only")?;
+        require(update || self.lost_reply == 0.0, "lost_reply", "is for updates only")?;
+        require(self.users != Some(0), "users", "must be above 0")?;
+        site(self.project_at.as_ref(), "project_at", topology)?;
+        window(self.from_s.unwrap_or_default(), "from_s", self.until_s)?;
+        self.size.check()
+    }
+}
+
+impl Fault {
+    fn check(&self, topology: &Topology) -> Result<(), Flaw> {
+        window(self.at_s, "at_s", self.until_s)?;
+        let target = &self.target;
+        require(target.site.is_some() || target.role.is_some(), "target", "needs a site or a role")?;
+        require(target.count != Some(0), "target.count", "must be above 0")?;
+        site(target.site.as_ref(), "target.site", topology)?;
+        let delays = matches!(self.kind, FaultKind::SlowLeader | FaultKind::SlowFeed);
+        require(delays || self.delay_ms.is_none(), "delay_ms", "is for slow_leader and slow_feed only")?;
+        not_negative(self.delay_ms.unwrap_or_default(), "delay_ms")
+    }
+}
+
+impl Size {
+    fn check(&self) -> Result<(), Flaw> {
+        not_negative(self.sigma, "size.sigma")
+    }
+}
+
+fn within(table: String) -> impl FnOnce(Flaw) -> Flaw {
+    move |flaw| Flaw { key: format!("{table}.{}", flaw.key), ..flaw }
+}
+
+fn window(start: f64, key: &str, until: Option<f64>) -> Result<(), Flaw> {
+    not_negative(start, key)?;
+    require(
+        until.is_none_or(|until| until.is_finite() && until > start),
+        "until_s",
+        format!("must be after {key}"),
+    )
+}
+
+fn site(name: Option<&String>, key: &str, topology: &Topology) -> Result<(), Flaw> {
+    let Some(name) = name else { return Ok(()) };
+    require(topology.site(name).is_some(), key, format!("{name} is not one of {}", topology.sites.join(", ")))
+}
+
+fn positive(value: f64, key: &str) -> Result<(), Flaw> {
+    require(value.is_finite() && value > 0.0, key, "must be above 0")
+}
+
+fn not_negative(value: f64, key: &str) -> Result<(), Flaw> {
+    require(value.is_finite() && value >= 0.0, key, "must be 0 or more")
+}
+
+fn share(value: f64, key: &str) -> Result<(), Flaw> {
+    require((0.0..=1.0).contains(&value), key, "must be from 0 to 1")
+}
