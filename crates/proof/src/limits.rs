@@ -23,6 +23,9 @@ pub const BATCH_BYTES: usize = 2 * 1024 * 1024;
 /// The names in a page of a listing, or the versions in a page of a history.
 pub const PAGE_ITEMS: u32 = 1000;
 
+/// A page ends once its proof is this large, however few items it has.
+pub const PAGE_PROOF_BYTES: usize = 1024 * 1024;
+
 /// A request may expire at most this far past the head that takes it, which bounds the outcomes kept.
 pub const REQUEST_LIFETIME: Duration = Duration::from_secs(120);
 

@@ -6,15 +6,15 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
-    Blob, Certificate, Head, Invalid, Key, Outcome, ProjectId, PublicKey, RequestKey, Right, Succession,
+    Blob, Certificate, Invalid, Key, KeyRange, Outcome, ProjectId, PublicKey, RequestKey, Right, Succession,
 };
-use crate::{Verified, Version, VersionNumber};
+use crate::{Verified, Version, VersionNumber, state};
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Query {
     Latest(Key),
     Version(Key, VersionNumber),
-    /// Newest first, from the version below `before`.
+    /// Newest first, from the version below `before`. A page may be short; only an empty one is the last.
     History {
         key: Key,
         before: Option<VersionNumber>,
@@ -65,13 +65,23 @@ pub struct Answer {
     pub proof: Proof,
 }
 
-impl Verified<Certificate> {
-    /// What the certified state says to `query`. A query outside the head's range is invalid.
-    pub fn lookup(&self, query: &Query, proof: &Proof) -> Result<Verified<Found>, Invalid> {
-        lookup(&self.head, query, proof).map(Verified)
+impl Query {
+    /// Whether a ring with this range may answer. Otherwise one that gave a file away could prove it absent.
+    pub fn within(&self, range: &KeyRange) -> bool {
+        match self {
+            Self::Latest(key) | Self::Version(key, _) | Self::History { key, .. } => range.contains(key),
+            Self::List { prefix, from, .. } => {
+                range.contains(&Key::new(prefix.project, from.max(&prefix.path)))
+            }
+            Self::Outcome(_) => true,
+            Self::Right(project, _) => range.start.project <= *project && Key::new(*project, "") < range.end,
+        }
     }
 }
 
-fn lookup(_head: &Head, _query: &Query, _proof: &Proof) -> Result<Found, Invalid> {
-    todo!()
+impl Verified<Certificate> {
+    /// What the certified state says to `query`. A query outside the head's range is invalid.
+    pub fn lookup(&self, query: &Query, proof: &Proof) -> Result<Verified<Found>, Invalid> {
+        state::verify(&self.head, query, proof).map(Verified)
+    }
 }

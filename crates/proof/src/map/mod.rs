@@ -1,17 +1,82 @@
-//! An ordered, copy-on-write Merkle map.
+//! An ordered, copy-on-write Merkle map: a B+tree of sections, each a B+tree of keys and values.
+//!
+//! - A proof is the nodes that a lookup fetches, in order. It shows nothing of other sections but their
+//!   names and hashes.
+//! - Every node has a serial number, one more than the node made before it. So no hash occurs twice in a
+//!   map, and one that a map has dropped never returns: a disk can delete it without counting references.
+//! - A node holds its new children by pointer until it is flushed. After that they are fetched by hash, so
+//!   memory grows with the changes since the last flush, and not with the map.
+
+mod cursor;
+mod editor;
+mod fetch;
+mod flush;
+mod node;
+mod open;
+mod source;
+#[cfg(test)]
+mod tests;
 
 use std::sync::Arc;
 
 use crate::Hash;
 
-pub struct Node;
+pub(crate) use cursor::{Cursor, Reader};
+pub(crate) use editor::Editor;
+pub(crate) use fetch::{Fetch, Recorder, Replay};
+pub use node::Node;
+pub use source::{MemoryNodes, MissingNode, NodeSource};
 
-/// A node that should be on this disk and is not, or that failed its hash.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("node {0:?} of the Merkle map is missing or damaged")]
-pub struct MissingNode(pub Hash);
+/// The most entries in a node.
+const FANOUT: usize = 16;
 
-/// Where the nodes that are not in memory come from.
-pub trait NodeSource: Send + Sync {
-    fn node(&self, hash: &Hash) -> Result<Arc<Node>, MissingNode>;
+/// One immutable version of a map. Clones are cheap.
+#[derive(Clone)]
+pub struct Map {
+    root: Link,
+    nodes: Arc<dyn NodeSource>,
+}
+
+/// The way to a node: always its hash, and a pointer if the source may not have it.
+#[derive(Clone)]
+pub(crate) struct Link {
+    hash: Hash,
+    held: Option<Arc<Node>>,
+}
+
+impl Map {
+    pub(crate) fn empty(nodes: Arc<dyn NodeSource>) -> Self {
+        Self { root: Link::to(Node::new(0, 0, &[], [].into_iter(), Vec::new())), nodes }
+    }
+
+    pub(crate) fn stored(root: Hash, nodes: Arc<dyn NodeSource>) -> Self {
+        Self { root: Link::stored(root), nodes }
+    }
+
+    pub fn root(&self) -> Hash {
+        self.root.hash
+    }
+
+    pub(crate) fn reader(&self) -> Reader<&dyn NodeSource> {
+        Reader::new(self.root.clone(), &*self.nodes)
+    }
+
+    /// A reader that keeps what it fetches, as a proof.
+    pub(crate) fn prover(&self) -> Reader<Recorder<'_>> {
+        Reader::new(self.root.clone(), Recorder::new(&*self.nodes))
+    }
+}
+
+impl Link {
+    fn to(node: Node) -> Self {
+        Self { hash: node.hash(), held: Some(Arc::new(node)) }
+    }
+
+    pub(crate) fn stored(hash: Hash) -> Self {
+        Self { hash, held: None }
+    }
+
+    fn load(&self, nodes: &dyn NodeSource) -> Result<Arc<Node>, MissingNode> {
+        self.held.clone().map_or_else(|| nodes.node(&self.hash), Ok)
+    }
 }

@@ -1,39 +1,69 @@
-//! A ring's state: what lives where in its Merkle map.
+//! A ring's state: files, rights and outcomes, in a Merkle map.
+
+mod changes;
+mod contents;
+mod lookup;
+mod schema;
 
 use std::sync::Arc;
 
-use crate::map::{MissingNode, NodeSource};
-use crate::{Found, Hash, KeyRange, Outcome, ProjectId, Proof, PublicKey, Query, RequestKey, Right};
+use crate::map::{Link, Map, MissingNode, NodeSource, Reader, Replay};
+use crate::{Found, Hash, Head, Invalid, Key, KeyRange, Outcome, ProjectId, Proof, PublicKey, Query};
+use crate::{RequestKey, Right, Version};
+
+pub use changes::Changes;
+pub use contents::{Bookmark, contents_of};
+pub use schema::Note;
 
 /// One immutable version of the state. Clones are cheap, and may be read from any thread.
 #[derive(Clone)]
-pub struct State;
+pub struct State(Map);
 
-#[allow(unused_variables)]
 impl State {
     pub fn empty(nodes: Arc<dyn NodeSource>) -> Self {
-        todo!()
+        Self(Map::empty(nodes))
     }
 
     /// The state with this root, whose nodes are all in `nodes`.
     pub fn stored(root: Hash, nodes: Arc<dyn NodeSource>) -> Self {
-        todo!()
+        Self(Map::stored(root, nodes))
     }
 
     pub fn root(&self) -> Hash {
-        todo!()
+        self.0.root()
     }
 
+    pub fn map(&self) -> &Map {
+        &self.0
+    }
+
+    /// No verifier accepts the proof unless the query is [`Query::within`] the range.
     pub fn prove(&self, range: &KeyRange, query: &Query) -> Result<(Found, Proof), MissingNode> {
-        todo!()
+        let mut reader = self.0.prover();
+        let found = lookup::answer(&mut reader, range, query)?;
+        Ok((found, reader.into_inner().proof))
+    }
+
+    pub fn latest(&self, key: &Key) -> Result<Option<Version>, MissingNode> {
+        lookup::latest(&mut self.0.reader(), key)
     }
 
     pub fn outcome(&self, request: &RequestKey) -> Result<Option<Outcome>, MissingNode> {
-        todo!()
+        lookup::outcome(&mut self.0.reader(), request)
     }
 
     /// `None` for a stranger, a revoked user, or no such project. Anyone may read the catalog.
     pub fn right(&self, project: ProjectId, user: &PublicKey) -> Result<Option<Right>, MissingNode> {
-        todo!()
+        lookup::right(&mut self.0.reader(), project, user)
     }
+}
+
+/// Runs the lookup that [`State::prove`] ran, over the proof's nodes alone.
+pub(crate) fn verify(head: &Head, query: &Query, proof: &Proof) -> Result<Found, Invalid> {
+    if !query.within(&head.range) {
+        return Err(Invalid::Range);
+    }
+    let mut reader = Reader::new(Link::stored(head.root), Replay::new(proof));
+    let found = lookup::answer(&mut reader, &head.range, query).ok();
+    found.filter(|_| reader.into_inner().is_spent()).ok_or(Invalid::Proof)
 }

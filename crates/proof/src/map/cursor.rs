@@ -1,0 +1,180 @@
+//! Lookups and scans. There is one algorithm, whether its nodes come from a disk or from a proof.
+
+use std::sync::Arc;
+
+use borsh::BorshDeserialize;
+
+use super::node::place;
+use super::{Fetch, Link, MissingNode, Node};
+
+/// Reads one map, and keeps its place among the sections so that no node is fetched twice in a row.
+pub(crate) struct Reader<F> {
+    sections: Cursor,
+    fetch: Metered<F>,
+}
+
+struct Metered<F> {
+    inner: F,
+    bytes: usize,
+}
+
+/// A place in one tree.
+pub(crate) struct Cursor {
+    /// `None` for a section that does not exist, which reads as empty.
+    root: Option<Link>,
+    /// From the root down, each node with the index taken in it.
+    path: Vec<(Arc<Node>, usize)>,
+}
+
+/// A key and its value.
+#[derive(Clone, Copy)]
+pub(crate) struct Item<'a> {
+    leaf: &'a Node,
+    index: usize,
+}
+
+impl<F: Fetch> Reader<F> {
+    pub(crate) fn new(root: Link, fetch: F) -> Self {
+        Self { sections: Cursor::new(Some(root)), fetch: Metered { inner: fetch, bytes: 0 } }
+    }
+
+    pub(crate) fn section(&mut self, name: &[u8]) -> Result<Cursor, MissingNode> {
+        let found = self.sections.find(&mut self.fetch, name)?;
+        Ok(Cursor::new(found.and_then(Item::link)))
+    }
+
+    /// The first section whose name is not less than `from`.
+    pub(crate) fn section_from(&mut self, from: &[u8]) -> Result<Option<(Vec<u8>, Cursor)>, MissingNode> {
+        let found = self.sections.seek(&mut self.fetch, from)?;
+        Ok(found.map(|item| (item.key().to_vec(), Cursor::new(item.link()))))
+    }
+
+    pub(crate) fn get<T: BorshDeserialize>(
+        &mut self,
+        section: &[u8],
+        key: &[u8],
+    ) -> Result<Option<T>, MissingNode> {
+        self.section(section)?.find(self, key)?.map(Item::decode).transpose()
+    }
+
+    /// The size of a proof of everything read so far.
+    pub(crate) fn fetched_bytes(&self) -> usize {
+        self.fetch.bytes
+    }
+
+    pub(crate) fn into_inner(self) -> F {
+        self.fetch.inner
+    }
+}
+
+impl<F: Fetch> Fetch for Reader<F> {
+    fn fetch(&mut self, link: &Link) -> Result<Arc<Node>, MissingNode> {
+        self.fetch.fetch(link)
+    }
+}
+
+impl<F: Fetch> Fetch for Metered<F> {
+    fn fetch(&mut self, link: &Link) -> Result<Arc<Node>, MissingNode> {
+        self.inner.fetch(link).inspect(|node| self.bytes += node.bytes().len())
+    }
+}
+
+impl Cursor {
+    pub(super) fn new(root: Option<Link>) -> Self {
+        Self { root, path: Vec::with_capacity(8) }
+    }
+
+    /// The item with exactly this key.
+    pub(crate) fn find(
+        &mut self,
+        fetch: &mut impl Fetch,
+        key: &[u8],
+    ) -> Result<Option<Item<'_>>, MissingNode> {
+        self.descend(fetch, key)?;
+        Ok(self.item().filter(|item| item.key() == key))
+    }
+
+    /// Moves to the first item whose key is not less than `key`.
+    pub(crate) fn seek(
+        &mut self,
+        fetch: &mut impl Fetch,
+        key: &[u8],
+    ) -> Result<Option<Item<'_>>, MissingNode> {
+        self.descend(fetch, key)?;
+        self.settle(fetch)
+    }
+
+    /// Moves to the item after the one last returned.
+    pub(crate) fn next(&mut self, fetch: &mut impl Fetch) -> Result<Option<Item<'_>>, MissingNode> {
+        if let Some((_, index)) = self.path.last_mut() {
+            *index += 1;
+        }
+        self.settle(fetch)
+    }
+
+    /// Goes to where `key` belongs in its leaf, and keeps the part of the path that leads there too.
+    fn descend(&mut self, fetch: &mut impl Fetch, key: &[u8]) -> Result<(), MissingNode> {
+        let Some(root) = &self.root else { return Ok(()) };
+        if self.path.is_empty() {
+            self.path.push((fetch.fetch(root)?, 0));
+        }
+        for depth in 0.. {
+            let (node, index) = &mut self.path[depth];
+            let (level, before) = (node.level(), *index);
+            *index = place(level, node.len(), |at| node.key(at), key);
+            if level == 0 {
+                break;
+            }
+            if *index != before || depth + 1 == self.path.len() {
+                self.path.truncate(depth + 1);
+                self.enter_child(fetch)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Moves on from the end of a leaf to the next item, if there is one.
+    fn settle(&mut self, fetch: &mut impl Fetch) -> Result<Option<Item<'_>>, MissingNode> {
+        while let Some((node, index)) = self.path.last() {
+            if *index >= node.len() {
+                self.path.pop();
+                self.path.last_mut().into_iter().for_each(|(_, index)| *index += 1);
+            } else if node.level() > 0 {
+                self.enter_child(fetch)?;
+            } else {
+                break;
+            }
+        }
+        Ok(self.item())
+    }
+
+    fn enter_child(&mut self, fetch: &mut impl Fetch) -> Result<(), MissingNode> {
+        let (branch, index) = self.path.last().expect("the path ends in a branch");
+        let child = fetch.fetch(&branch.link(*index).expect("a branch holds hashes"))?;
+        self.path.push((child, 0));
+        Ok(())
+    }
+
+    fn item(&self) -> Option<Item<'_>> {
+        let (leaf, index) = self.path.last()?;
+        (*index < leaf.len()).then_some(Item { leaf, index: *index })
+    }
+}
+
+impl<'a> Item<'a> {
+    pub(crate) fn key(self) -> &'a [u8] {
+        self.leaf.key(self.index)
+    }
+
+    pub(crate) fn text(self) -> Result<&'a str, MissingNode> {
+        str::from_utf8(self.key()).map_err(|_| MissingNode(self.leaf.hash()))
+    }
+
+    pub(crate) fn decode<T: BorshDeserialize>(self) -> Result<T, MissingNode> {
+        borsh::from_slice(self.leaf.value(self.index)).map_err(|_| MissingNode(self.leaf.hash()))
+    }
+
+    pub(super) fn link(self) -> Option<Link> {
+        self.leaf.link(self.index)
+    }
+}

@@ -1,0 +1,83 @@
+//! A run of changes to a map. A node is copied once and hashed once, however often it changes.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use super::open::{Cut, Open, Reached, Slot, Tree};
+use super::{Cursor, Link, Map, MissingNode, NodeSource};
+use crate::encode;
+
+/// The root that it ends in depends on the changes and their order, and never on what was read.
+pub(crate) struct Editor {
+    base: Map,
+    sections: Tree,
+}
+
+impl Editor {
+    pub(crate) fn new(base: &Map) -> Self {
+        Self { base: base.clone(), sections: Tree::Sealed(base.root.clone()) }
+    }
+
+    pub(crate) fn get<T: BorshDeserialize>(
+        &self,
+        section: &[u8],
+        key: &[u8],
+    ) -> Result<Option<T>, MissingNode> {
+        let mut nodes = &*self.base.nodes;
+        let rest: Option<Link> = match self.sections.reach(section) {
+            Reached::Sealed(link) => {
+                Cursor::new(Some(link.clone())).find(&mut nodes, section)?.and_then(|item| item.link())
+            }
+            Reached::Slot(slot) => {
+                match slot.and_then(|slot| slot.child.as_ref()).map(|tree| tree.reach(key)) {
+                    Some(Reached::Sealed(link)) => Some(link.clone()),
+                    Some(Reached::Slot(Some(slot))) => {
+                        return borsh::from_slice(slot.value())
+                            .map_err(|_| MissingNode(self.base.root()))
+                            .map(Some);
+                    }
+                    Some(Reached::Slot(None)) | None => None,
+                }
+            }
+        };
+        Cursor::new(rest).find(&mut nodes, key)?.map(|item| item.decode()).transpose()
+    }
+
+    /// A section begins with its first key. Its name has 1 to 255 bytes.
+    pub(crate) fn insert(
+        &mut self,
+        section: &[u8],
+        key: &[u8],
+        value: &impl BorshSerialize,
+    ) -> Result<(), MissingNode> {
+        assert!(!section.is_empty(), "a section needs a name");
+        let nodes = &*self.base.nodes;
+        if let Some(tree) = self.sections.nested(nodes, section)? {
+            return tree.insert(nodes, Slot::of_value(key, &encode(value)));
+        }
+        self.sections.insert(nodes, Slot::of_child(section, Open::default()))?;
+        self.insert(section, key, value)
+    }
+
+    pub(crate) fn remove(&mut self, section: &[u8], key: &[u8]) -> Result<(), MissingNode> {
+        self.cut(section, key, Cut::At)
+    }
+
+    /// Removes every key before this one, for the price of one removal.
+    pub(crate) fn remove_before(&mut self, section: &[u8], key: &[u8]) -> Result<(), MissingNode> {
+        self.cut(section, key, Cut::Before)
+    }
+
+    pub(crate) fn finish(self) -> Result<Map, MissingNode> {
+        if matches!(self.sections, Tree::Sealed(_)) {
+            return Ok(self.base);
+        }
+        // A root is made last, so it has the highest number so far.
+        let mut serial = self.base.root.load(&*self.base.nodes)?.serial();
+        Ok(Map { root: self.sections.seal(&[], &mut serial), nodes: self.base.nodes })
+    }
+
+    fn cut(&mut self, section: &[u8], key: &[u8], cut: Cut) -> Result<(), MissingNode> {
+        let nodes: &dyn NodeSource = &*self.base.nodes;
+        self.sections.nested(nodes, section)?.map_or(Ok(()), |tree| tree.remove(nodes, key, cut))
+    }
+}

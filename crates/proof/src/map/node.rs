@@ -1,0 +1,182 @@
+//! One immutable node, kept as the bytes that are hashed, stored and sent.
+//!
+//! ```text
+//! node  = level:u8 serial:u64 length:u8 section entry*
+//! entry = length:u16 length:u16 key value
+//! ```
+//!
+//! A leaf of a section names it, and its values are the user's. Every other node names none, and its
+//! values are its children's hashes. In a branch, a key is the least that its child may hold, and the
+//! first key means nothing.
+
+use std::ops::Range;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, PoisonError, RwLock};
+
+use bytes::Bytes;
+
+use super::Link;
+use crate::{Blob, Hash, Invalid};
+
+const DOMAIN: &[u8; 32] = b"keel/node/1\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0";
+const HEADER_BYTES: usize = 10;
+const LENGTHS_BYTES: usize = 4;
+
+pub struct Node {
+    hash: Hash,
+    bytes: Blob,
+    /// Where each entry starts, and where the last one ends.
+    offsets: Vec<u32>,
+    /// The children that may not be on disk yet, by index. Emptied by a flush.
+    held: RwLock<Vec<Option<Arc<Node>>>>,
+    flushed: AtomicBool,
+}
+
+impl Node {
+    /// The caller must compare [`Self::hash`] with the hash that it asked for.
+    pub fn decode(bytes: Blob) -> Result<Self, Invalid> {
+        let offsets = index(&bytes).ok_or(Invalid::Malformed("a node of the Merkle map does not decode"))?;
+        Ok(Self { hash: hash(&bytes), bytes, offsets, held: RwLock::default(), flushed: true.into() })
+    }
+
+    /// A node that exists only in memory.
+    pub(super) fn new<'a>(
+        level: u8,
+        serial: u64,
+        section: &[u8],
+        entries: impl Iterator<Item = &'a [u8]> + Clone,
+        held: Vec<Option<Arc<Node>>>,
+    ) -> Self {
+        let size = HEADER_BYTES + section.len() + entries.clone().map(<[u8]>::len).sum::<usize>();
+        let mut bytes = Vec::with_capacity(size);
+        bytes.push(level);
+        bytes.extend(serial.to_le_bytes());
+        bytes.push(section.len().try_into().expect("a section's name is short"));
+        bytes.extend(section);
+        entries.for_each(|entry| bytes.extend_from_slice(entry));
+        let node = Self::decode(bytes.into()).expect("our own entries are well formed");
+        Self { held: held.into(), flushed: false.into(), ..node }
+    }
+
+    pub fn hash(&self) -> Hash {
+        self.hash
+    }
+
+    pub fn bytes(&self) -> &Blob {
+        &self.bytes
+    }
+
+    /// The nodes directly below this one, the roots of sections included.
+    pub fn children(&self) -> impl Iterator<Item = Hash> + '_ {
+        (0..self.len()).filter_map(|index| self.child_hash(index))
+    }
+
+    /// Says that the map's source now has this node and all below it. Every map that shares the node
+    /// lets go of its children.
+    pub fn mark_flushed(&self) {
+        self.flushed.store(true, Ordering::Release);
+        *self.held.write().unwrap_or_else(PoisonError::into_inner) = Vec::new();
+    }
+
+    pub(super) fn is_flushed(&self) -> bool {
+        self.flushed.load(Ordering::Acquire)
+    }
+
+    /// 0 for a leaf, whether of a section or of the table of sections.
+    pub(super) fn level(&self) -> u8 {
+        self.bytes[0]
+    }
+
+    pub(super) fn serial(&self) -> u64 {
+        u64::from_le_bytes(*self.bytes[1..].first_chunk().expect("the header was checked"))
+    }
+
+    /// Empty unless this node holds values.
+    pub(crate) fn section(&self) -> &[u8] {
+        &self.bytes[HEADER_BYTES..self.offsets[0] as usize]
+    }
+
+    pub(crate) fn len(&self) -> usize {
+        self.offsets.len() - 1
+    }
+
+    pub(super) fn key(&self, index: usize) -> &[u8] {
+        key_and_value(&self.bytes[self.span(index)]).0
+    }
+
+    pub(crate) fn value(&self, index: usize) -> &[u8] {
+        key_and_value(&self.bytes[self.span(index)]).1
+    }
+
+    pub(super) fn entry(&self, index: usize) -> Bytes {
+        self.bytes.0.slice(self.span(index))
+    }
+
+    /// `None` in a node that holds values.
+    pub(super) fn link(&self, index: usize) -> Option<Link> {
+        let hash = self.child_hash(index)?;
+        let held = self.held.read().unwrap_or_else(PoisonError::into_inner).get(index).cloned().flatten();
+        Some(Link { hash, held })
+    }
+
+    pub(super) fn held(&self) -> Vec<Option<Arc<Node>>> {
+        self.held.read().unwrap_or_else(PoisonError::into_inner).clone()
+    }
+
+    fn child_hash(&self, index: usize) -> Option<Hash> {
+        self.value(index).try_into().ok().filter(|_| self.section().is_empty()).map(Hash)
+    }
+
+    fn span(&self, index: usize) -> Range<usize> {
+        self.offsets[index] as usize..self.offsets[index + 1] as usize
+    }
+}
+
+fn hash(bytes: &[u8]) -> Hash {
+    Hash(*blake3::keyed_hash(DOMAIN, bytes).as_bytes())
+}
+
+/// Finds the entries, and checks all that the accessors rely on.
+fn index(bytes: &[u8]) -> Option<Vec<u32>> {
+    let &[level, .., section_length] = bytes.first_chunk::<HEADER_BYTES>()?;
+    let mut offsets = Vec::with_capacity(super::FANOUT + 1);
+    let mut at = HEADER_BYTES + usize::from(section_length);
+    while at != bytes.len() {
+        offsets.push(at.try_into().ok()?);
+        let (key, value) = lengths(bytes.get(at..)?.first_chunk()?);
+        if section_length == 0 && value != size_of::<Hash>() {
+            return None;
+        }
+        at += LENGTHS_BYTES + key + value;
+    }
+    let sound = level == 0 || (section_length == 0 && !offsets.is_empty());
+    offsets.push(at.try_into().ok()?);
+    sound.then_some(offsets)
+}
+
+fn lengths(&[a, b, c, d]: &[u8; LENGTHS_BYTES]) -> (usize, usize) {
+    (u16::from_le_bytes([a, b]).into(), u16::from_le_bytes([c, d]).into())
+}
+
+pub(super) fn key_and_value(entry: &[u8]) -> (&[u8], &[u8]) {
+    let (head, rest) = entry.split_first_chunk().expect("an entry starts with its lengths");
+    rest.split_at(lengths(head).0)
+}
+
+pub(super) fn encode_entry(key: &[u8], value: &[u8]) -> Bytes {
+    let length = |part: &[u8]| u16::try_from(part.len()).expect("the rules bound sizes").to_le_bytes();
+    [&length(key), &length(value), key, value].concat().into()
+}
+
+/// Where `key` belongs among `len` sorted keys: in a leaf, the first that is not less; in a branch, the
+/// child that may hold it.
+pub(super) fn place<'a>(level: u8, len: usize, key_at: impl Fn(usize) -> &'a [u8], key: &[u8]) -> usize {
+    let skipped = usize::from(level > 0);
+    let (mut low, mut high) = (skipped, len);
+    while low < high {
+        let middle = low.midpoint(high);
+        let before = if level > 0 { key_at(middle) <= key } else { key_at(middle) < key };
+        if before { low = middle + 1 } else { high = middle }
+    }
+    low - skipped
+}

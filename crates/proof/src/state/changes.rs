@@ -1,0 +1,98 @@
+//! The state while a batch changes it. This keeps the schema; what is allowed is for the rules to say.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use super::State;
+use super::schema::{self, Note, OUTCOMES, Part, REVOKED, RING, section};
+use crate::map::{Editor, MissingNode};
+use crate::{Key, Outcome, ProjectId, PublicKey, RequestKey, Right, Time, Version, encode};
+
+/// Reads see the changes so far. After an error from a write, it must be dropped.
+pub struct Changes {
+    base: State,
+    map: Editor,
+}
+
+impl State {
+    pub fn change(&self) -> Changes {
+        Changes { base: self.clone(), map: Editor::new(&self.0) }
+    }
+}
+
+impl Changes {
+    pub fn latest(&self, key: &Key) -> Result<Option<Version>, MissingNode> {
+        self.map.get(&section(key.project, Part::Files), key.path.as_bytes())
+    }
+
+    /// `previous` is the file's latest version so far, which moves into its history.
+    pub fn add_version(
+        &mut self,
+        key: &Key,
+        previous: Option<&Version>,
+        version: &Version,
+    ) -> Result<(), MissingNode> {
+        if let Some(previous) = previous {
+            let place = schema::history_key(&key.path, previous.number);
+            self.map.insert(&section(key.project, Part::History), &place, previous)?;
+        }
+        self.map.insert(&section(key.project, Part::Files), key.path.as_bytes(), version)
+    }
+
+    pub fn outcome(&self, request: &RequestKey) -> Result<Option<Outcome>, MissingNode> {
+        self.map.get(OUTCOMES, &schema::outcome_key(request))
+    }
+
+    pub fn set_outcome(&mut self, request: &RequestKey, outcome: Outcome) -> Result<(), MissingNode> {
+        self.map.insert(OUTCOMES, &schema::outcome_key(request), &outcome)
+    }
+
+    /// Forgets the outcomes of earlier batches' requests that expired before `time`. If there are none,
+    /// the root does not change.
+    pub fn forget_outcomes(&mut self, time: Time) -> Result<(), MissingNode> {
+        let (mut reader, cutoff) = (self.base.0.reader(), schema::expiry_key(time));
+        let mut outcomes = reader.section(OUTCOMES)?;
+        if outcomes.seek(&mut reader, &[])?.is_some_and(|oldest| oldest.key() < cutoff.as_slice()) {
+            self.map.remove_before(OUTCOMES, &cutoff)?;
+        }
+        Ok(())
+    }
+
+    /// What the project's owners gave this user, whether or not the user is revoked.
+    pub fn grant(&self, project: ProjectId, user: &PublicKey) -> Result<Option<Right>, MissingNode> {
+        self.map.get(&section(project, Part::Rights), &user.0)
+    }
+
+    pub fn set_grant(
+        &mut self,
+        project: ProjectId,
+        user: &PublicKey,
+        right: Option<Right>,
+    ) -> Result<(), MissingNode> {
+        let rights = section(project, Part::Rights);
+        match right {
+            Some(right) => self.map.insert(&rights, &user.0, &right),
+            None => self.map.remove(&rights, &user.0),
+        }
+    }
+
+    pub fn is_revoked(&self, user: &PublicKey) -> Result<bool, MissingNode> {
+        Ok(self.map.get::<()>(REVOKED, &user.0)?.is_some())
+    }
+
+    pub fn revoke(&mut self, user: &PublicKey) -> Result<(), MissingNode> {
+        self.map.insert(REVOKED, &user.0, &())
+    }
+
+    pub fn note<T: BorshDeserialize>(&self, note: Note) -> Result<Option<T>, MissingNode> {
+        self.map.get(RING, &encode(&note))
+    }
+
+    pub fn set_note(&mut self, note: Note, value: &impl BorshSerialize) -> Result<(), MissingNode> {
+        self.map.insert(RING, &encode(&note), value)
+    }
+
+    /// Hashes what changed.
+    pub fn finish(self) -> Result<State, MissingNode> {
+        self.map.finish().map(State)
+    }
+}

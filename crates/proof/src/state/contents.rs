@@ -1,0 +1,57 @@
+//! The content that a state refers to, for those who copy, check or collect it.
+
+use super::State;
+use super::schema::versions_of;
+use crate::content::Content;
+use crate::map::{MissingNode, Node};
+use crate::{ProjectId, Version};
+
+/// Where a walk over a state's versions goes on. It may go on in a later state, but then misses what was
+/// put behind it. The default is the start.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Bookmark {
+    section: Vec<u8>,
+    key: Vec<u8>,
+}
+
+type Contents = Vec<(ProjectId, Content)>;
+
+/// The content of the versions in one node.
+pub fn contents_of(node: &Node) -> Contents {
+    let Some(project) = versions_of(node.section()) else { return Vec::new() };
+    let content = |index| borsh::from_slice::<Version>(node.value(index)).ok()?.content;
+    (0..node.len()).filter_map(content).map(|content| (project, content)).collect()
+}
+
+impl State {
+    /// The content of every kept version, in pieces that take about `limit` steps each. A piece may be
+    /// empty and not the last.
+    pub fn contents(
+        &self,
+        from: &Bookmark,
+        limit: usize,
+    ) -> Result<(Contents, Option<Bookmark>), MissingNode> {
+        let (mut reader, mut contents, mut steps) = (self.0.reader(), Vec::new(), 0);
+        let mut next_section = from.section.clone();
+        while let Some((section, mut cursor)) = reader.section_from(&next_section)? {
+            let start = if section == from.section { from.key.as_slice() } else { &[] };
+            if let Some(project) = versions_of(&section) {
+                let mut item = cursor.seek(&mut reader, start)?;
+                while let Some(version) = item {
+                    if steps >= limit.max(1) {
+                        return Ok((contents, Some(Bookmark { section, key: version.key().to_vec() })));
+                    }
+                    steps += 1;
+                    contents.extend(version.decode::<Version>()?.content.map(|content| (project, content)));
+                    item = cursor.next(&mut reader)?;
+                }
+            }
+            next_section = [section.as_slice(), &[0]].concat();
+            steps += 1;
+            if steps >= limit {
+                return Ok((contents, Some(Bookmark { section: next_section, key: Vec::new() })));
+            }
+        }
+        Ok((contents, None))
+    }
+}

@@ -1,0 +1,125 @@
+//! The answer to each query. The server that proves and the client that verifies both run this code.
+
+use super::schema::{self, OUTCOMES, Part, REVOKED, section};
+use crate::limits::{PAGE_ITEMS, PAGE_PROOF_BYTES};
+use crate::map::{Fetch, MissingNode, Reader};
+use crate::{Found, Key, KeyRange, Listed, Outcome, ProjectId, PublicKey, Query, RequestKey, Right};
+use crate::{Version, VersionNumber};
+
+type Lookup<T> = Result<T, MissingNode>;
+
+pub(super) fn answer(map: &mut Reader<impl Fetch>, range: &KeyRange, query: &Query) -> Lookup<Found> {
+    match query {
+        Query::Latest(key) => latest(map, key).map(Found::Version),
+        Query::Version(key, number) => version(map, key, *number).map(Found::Version),
+        Query::History { key, before, limit } => history(map, key, *before, *limit).map(Found::History),
+        Query::List { prefix, from, delimiter, limit } => {
+            let end = (range.end.project == prefix.project).then_some(range.end.path.as_str());
+            let delimiter = delimiter.as_deref().filter(|delimiter| !delimiter.is_empty());
+            Listing { prefix, delimiter, end }.page(map, from, *limit)
+        }
+        Query::Outcome(request) => outcome(map, request).map(Found::Outcome),
+        Query::Right(project, user) => right(map, *project, user).map(Found::Right),
+    }
+}
+
+pub(super) fn latest(map: &mut Reader<impl Fetch>, key: &Key) -> Lookup<Option<Version>> {
+    map.get(&section(key.project, Part::Files), key.path.as_bytes())
+}
+
+pub(super) fn outcome(map: &mut Reader<impl Fetch>, request: &RequestKey) -> Lookup<Option<Outcome>> {
+    map.get(OUTCOMES, &schema::outcome_key(request))
+}
+
+pub(super) fn right(
+    map: &mut Reader<impl Fetch>,
+    project: ProjectId,
+    user: &PublicKey,
+) -> Lookup<Option<Right>> {
+    if project == ProjectId::CATALOG {
+        return Ok(Some(Right::Read));
+    }
+    if map.get::<()>(REVOKED, &user.0)?.is_some() {
+        return Ok(None);
+    }
+    map.get(&section(project, Part::Rights), &user.0)
+}
+
+fn version(map: &mut Reader<impl Fetch>, key: &Key, number: VersionNumber) -> Lookup<Option<Version>> {
+    match latest(map, key)? {
+        Some(latest) if number < latest.number => {
+            map.get(&section(key.project, Part::History), &schema::history_key(&key.path, number))
+        }
+        latest => Ok(latest.filter(|latest| latest.number == number)),
+    }
+}
+
+fn history(
+    map: &mut Reader<impl Fetch>,
+    key: &Key,
+    before: Option<VersionNumber>,
+    limit: u32,
+) -> Lookup<Vec<Version>> {
+    let newest = VersionNumber(before.map_or(u64::MAX, |before| before.0.saturating_sub(1)));
+    let mut versions = Vec::from_iter(latest(map, key)?.filter(|latest| latest.number <= newest));
+    let prefix = schema::history_prefix(&key.path);
+    let mut cursor = map.section(&section(key.project, Part::History))?;
+    let mut item = cursor.seek(map, &schema::history_key(&key.path, newest))?;
+    while let Some(earlier) = item.filter(|item| item.key().starts_with(&prefix)) {
+        if !versions.is_empty() && is_full(map, versions.len(), limit) {
+            break;
+        }
+        versions.push(earlier.decode()?);
+        item = cursor.next(map)?;
+    }
+    Ok(versions)
+}
+
+/// A page also ends on the size of its proof, since deleted files cost work and fill no page.
+fn is_full(map: &Reader<impl Fetch>, items: usize, limit: u32) -> bool {
+    items >= limit.clamp(1, PAGE_ITEMS) as usize || map.fetched_bytes() > PAGE_PROOF_BYTES
+}
+
+struct Listing<'a> {
+    prefix: &'a Key,
+    delimiter: Option<&'a str>,
+    /// The first path that belongs to another ring.
+    end: Option<&'a str>,
+}
+
+impl Listing<'_> {
+    fn page(&self, map: &mut Reader<impl Fetch>, from: &str, limit: u32) -> Lookup<Found> {
+        let mut items = Vec::new();
+        let mut cursor = map.section(&section(self.prefix.project, Part::Files))?;
+        let mut item = cursor.seek(map, from.max(&self.prefix.path).as_bytes())?;
+        while let Some(file) = item {
+            let path = file.text()?;
+            if !path.starts_with(&self.prefix.path) || self.end.is_some_and(|end| path >= end) {
+                break;
+            }
+            if is_full(map, items.len(), limit) {
+                return Ok(Found::Page { items, next: Some(path.to_owned()) });
+            }
+            let version: Version = file.decode()?;
+            item = if version.content.is_none() {
+                cursor.next(map)?
+            } else if let Some(folder) = self.folder_of(path) {
+                // No path has the byte 255, so this is past all that the folder holds.
+                let past = [folder.as_bytes(), &[u8::MAX]].concat();
+                items.push(Listed::Folder { path: folder.to_owned() });
+                cursor.seek(map, &past)?
+            } else {
+                items.push(Listed::File { path: path.to_owned(), version });
+                cursor.next(map)?
+            };
+        }
+        let next = self.end.filter(|end| end.starts_with(&self.prefix.path)).map(str::to_owned);
+        Ok(Found::Page { items, next })
+    }
+
+    /// Up to and including the first delimiter after the prefix.
+    fn folder_of<'p>(&self, path: &'p str) -> Option<&'p str> {
+        let (start, delimiter) = (self.prefix.path.len(), self.delimiter?);
+        path[start..].find(delimiter).map(|at| &path[..start + at + delimiter.len()])
+    }
+}

@@ -1,0 +1,74 @@
+//! What lives where in the map. Every value is in borsh.
+//!
+//! | section | key | value |
+//! |---|---|---|
+//! | ring | a [`Note`] | whatever the rules keep there |
+//! | outcomes | expiry, request id | `Outcome` |
+//! | revoked | user | nothing |
+//! | a project's rights | user | `Right` |
+//! | a project's files | path | the latest `Version` |
+//! | a project's history | path, falling number | an earlier `Version` |
+//!
+//! Rights have a section of their own because a stranger is shown the proof that they have none.
+
+use crate::{ProjectId, RequestKey, ServerId, Time, VersionNumber};
+
+pub(super) const RING: &[u8] = &[0];
+pub(super) const OUTCOMES: &[u8] = &[1];
+pub(super) const REVOKED: &[u8] = &[2];
+const PROJECT: u8 = 3;
+
+#[derive(Clone, Copy)]
+pub(super) enum Part {
+    Rights = 0,
+    Files = 1,
+    History = 2,
+}
+
+/// What the rules remember for themselves. No query reads a note.
+#[derive(Clone, Copy, Debug, borsh::BorshSerialize)]
+pub enum Note {
+    /// The newest epoch of the catalog that an import has shown.
+    CatalogEpoch,
+    /// When a server may next change its voting key.
+    Rekeys(ServerId),
+    /// How many owners a project has.
+    Owners(ProjectId),
+}
+
+pub(super) fn section(project: ProjectId, part: Part) -> [u8; 18] {
+    let mut name = [PROJECT; 18];
+    name[1..17].copy_from_slice(&project.0.to_be_bytes());
+    name[17] = part as u8;
+    name
+}
+
+/// The project, if this section's values are versions.
+pub(super) fn versions_of(section: &[u8]) -> Option<ProjectId> {
+    let [PROJECT, id @ .., part] = section else { return None };
+    let project = ProjectId(u128::from_be_bytes(id.try_into().ok()?));
+    (*part != Part::Rights as u8).then_some(project)
+}
+
+pub(super) fn outcome_key(request: &RequestKey) -> [u8; 40] {
+    let mut key = [0; 40];
+    key[..8].copy_from_slice(&expiry_key(request.expires));
+    key[8..].copy_from_slice(&request.id.0.0);
+    key
+}
+
+pub(super) fn expiry_key(expires: Time) -> [u8; 8] {
+    expires.0.to_be_bytes()
+}
+
+/// What the keys of one file's earlier versions start with, and no other file's do. UTF-8 has no byte
+/// 255, so adding one frees 0 to end the path, and keeps the paths in order.
+pub(super) fn history_prefix(path: &str) -> Vec<u8> {
+    path.bytes().map(|byte| byte + 1).chain([0]).collect()
+}
+
+pub(super) fn history_key(path: &str, number: VersionNumber) -> Vec<u8> {
+    let mut key = history_prefix(path);
+    key.extend((!number.0).to_be_bytes());
+    key
+}
