@@ -1,0 +1,210 @@
+//! The accepting side of links: who may connect, and how many.
+//!
+//! Strangers cannot crowd members out. A handshake that is still going makes way for a new one, each
+//! server has a place of its own for each lane, and only clients are counted against a limit.
+
+mod clients;
+mod reader;
+
+use std::collections::{BTreeMap, HashMap};
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::time::{Duration, Instant};
+
+use keel_machine::{Link, Peer};
+use keel_proof::{Directory, PublicKey, ServerId};
+use keel_wire::{Lane, Message};
+use parking_lot::{Mutex, RwLock};
+use tokio::io::AsyncWriteExt;
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::{Semaphore, oneshot};
+use tokio::time::{sleep, timeout};
+use tokio_rustls::{TlsAcceptor, server::TlsStream};
+
+pub(crate) use self::clients::Clients;
+use self::reader::Reader;
+use crate::dial::{HANDSHAKE, IDLE, unused_for};
+use crate::hello::{GREETING_BYTES, Hello, Welcome};
+use crate::outbox::Outbox;
+use crate::wan::Path;
+use crate::{Endpoint, Frame, LinkError, Meter, Refusal, Wan, frame, socket, tls};
+
+const HANDSHAKES: usize = 1024;
+
+/// What all clients together may hold in large frames that have not fully arrived.
+const ARRIVING_BYTES: usize = 128 * 1024 * 1024;
+
+/// Where a server's incoming messages go.
+pub trait Inbox: Send + Sync + 'static {
+    /// Nothing more is read from that connection until this returns. `bytes` is the size on the wire.
+    fn deliver(&self, from: Peer, message: Message, bytes: usize) -> impl Future<Output = ()> + Send;
+
+    /// A client's connection closed, after its last message was delivered.
+    fn gone(&self, link: Link);
+}
+
+type Connection = TlsStream<socket::Stream>;
+
+/// Dropping it ends the connection that it was made for.
+type Lease = oneshot::Sender<Infallible>;
+
+pub(crate) struct Acceptor<I> {
+    tls: TlsAcceptor,
+    meter: Arc<Meter>,
+    directory: Arc<RwLock<Arc<Directory>>>,
+    wan: Option<Arc<dyn Wan>>,
+    inbox: Arc<I>,
+    /// By the number of the connection, so oldest first.
+    handshakes: Mutex<BTreeMap<u64, Lease>>,
+    servers: Mutex<HashMap<(ServerId, Lane), Lease>>,
+    clients: Arc<Clients>,
+    arriving: Semaphore,
+}
+
+impl<I: Inbox> Acceptor<I> {
+    pub fn new(
+        endpoint: &Endpoint,
+        directory: Arc<RwLock<Arc<Directory>>>,
+        clients: Arc<Clients>,
+        wan: Option<Arc<dyn Wan>>,
+        inbox: Arc<I>,
+    ) -> Self {
+        let (tls, meter) = (endpoint.credentials.acceptor(), Arc::clone(endpoint.meter()));
+        let (handshakes, servers) = Default::default();
+        let arriving = Semaphore::new(ARRIVING_BYTES);
+        Self { tls, meter, directory, wan, inbox, handshakes, servers, clients, arriving }
+    }
+
+    pub async fn run(self: Arc<Self>, listener: TcpListener) {
+        for number in 0.. {
+            match listener.accept().await {
+                Ok((stream, address)) => {
+                    let acceptor = Arc::clone(&self);
+                    tokio::spawn(async move {
+                        let Err(error) = acceptor.attend(number, stream).await;
+                        match error {
+                            LinkError::Closed | LinkError::Idle | LinkError::TimedOut => {
+                                tracing::debug!("{address} {error}");
+                            }
+                            LinkError::Refused(why) => tracing::warn!("refused {address}: {why}"),
+                            _ => tracing::warn!("{address} {error}"),
+                        }
+                    });
+                }
+                Err(error) => {
+                    tracing::warn!("cannot accept a connection: {error}");
+                    sleep(Duration::from_millis(100)).await;
+                }
+            }
+        }
+    }
+
+    async fn attend(&self, number: u64, stream: TcpStream) -> Result<Infallible, LinkError> {
+        let (connection, key, greeting) = self.handshake(number, stream).await?;
+        let hello = Hello::check(&greeting, &key, &self.directory.read());
+        let hello = match hello {
+            Ok(hello) => hello,
+            Err(refusal) => return Err(refuse(connection, refusal).await),
+        };
+        let path = self.wan.clone().map(|wan| Path { wan, dialer: hello.dialer });
+        if let Some(path) = &path {
+            path.handshake().await.ok_or(LinkError::Closed)?;
+        }
+        match hello.dialer.server {
+            Some(server) => {
+                let (lease, replaced) = oneshot::channel();
+                self.servers.lock().insert((server, hello.lane), lease);
+                let outbox = welcoming(Outbox::default(), path.as_ref());
+                tokio::select! {
+                    ended = self.converse(connection, Peer::Server(server), &outbox, path.as_ref()) => ended,
+                    _ = replaced => Err(LinkError::Closed),
+                }
+            }
+            None => {
+                let link = Link { number, key };
+                let Some(outbox) = self.clients.admit(link, path.clone()) else {
+                    return Err(refuse(connection, Refusal::Full).await);
+                };
+                let ended = self.converse(connection, Peer::Client(link), &outbox, path.as_ref()).await;
+                self.clients.remove(link);
+                self.inbox.gone(link);
+                ended
+            }
+        }
+    }
+
+    /// Gives the dialer's key and its first frame.
+    async fn handshake(
+        &self,
+        number: u64,
+        stream: TcpStream,
+    ) -> Result<(Connection, PublicKey, Vec<u8>), LinkError> {
+        let (lease, displaced) = oneshot::channel();
+        {
+            let mut handshakes = self.handshakes.lock();
+            handshakes.insert(number, lease);
+            if handshakes.len() > HANDSHAKES {
+                handshakes.pop_first();
+            }
+        }
+        let steps = async {
+            let mut connection = self.tls.accept(socket::prepare(stream)?).await?;
+            let key = tls::peer_key(connection.get_ref().1).ok_or(LinkError::Garbage)?;
+            let greeting = frame::read(&mut connection, GREETING_BYTES).await?;
+            Ok((connection, key, greeting))
+        };
+        let shaken = tokio::select! {
+            shaken = timeout(HANDSHAKE, steps) => shaken.unwrap_or(Err(LinkError::TimedOut)),
+            _ = displaced => Err(LinkError::TimedOut),
+        };
+        self.handshakes.lock().remove(&number);
+        shaken
+    }
+
+    async fn converse(
+        &self,
+        connection: Connection,
+        from: Peer,
+        outbox: &Outbox,
+        path: Option<&Path>,
+    ) -> Result<Infallible, LinkError> {
+        let (stream, writer) = tokio::io::split(connection);
+        let used = AtomicBool::new(true);
+        let arriving = matches!(from, Peer::Client(_)).then_some(&self.arriving);
+        let reader = Reader { stream, outbox, arriving, meter: &self.meter, used: &used };
+        // A server decides for itself when to close: it may be keeping a silent link warm.
+        let idle = async {
+            match from {
+                Peer::Client(_) => unused_for(5 * IDLE, &used).await,
+                Peer::Server(_) => std::future::pending().await,
+            }
+        };
+        tokio::select! {
+            ended = reader.deliver_all(from, &*self.inbox, path) => ended,
+            ended = outbox.pump(writer, &self.meter) => ended,
+            () = idle => Err(LinkError::Idle),
+        }
+    }
+}
+
+fn answer(welcome: Welcome) -> Frame {
+    Frame::of(&welcome).expect("a greeting is small")
+}
+
+/// Puts the welcome first in a new connection's outbox.
+fn welcoming(outbox: Outbox, path: Option<&Path>) -> Outbox {
+    outbox.push(answer(Ok(())), path.and_then(Path::arrival).unwrap_or_else(Instant::now));
+    outbox
+}
+
+async fn refuse(mut connection: Connection, refusal: Refusal) -> LinkError {
+    let tell = async {
+        connection.write_all(answer(Err(refusal.clone())).bytes()).await?;
+        connection.flush().await?;
+        // Closing with bytes unread would reset the connection, and could lose the reason.
+        tokio::io::copy(&mut connection, &mut tokio::io::sink()).await
+    };
+    let _ = timeout(Duration::from_secs(1), tell).await;
+    refusal.into()
+}

@@ -1,0 +1,85 @@
+//! Reads one accepted connection into the inbox, no faster than the inbox and the peer take things.
+
+use std::convert::Infallible;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
+
+use keel_machine::Peer;
+use keel_wire::FRAME_BYTES;
+use tokio::io::AsyncRead;
+use tokio::sync::Semaphore;
+use tokio::time::timeout;
+
+use crate::frame::{self, TRUSTED_BYTES};
+use crate::outbox::Outbox;
+use crate::wan::Path;
+use crate::{Inbox, LinkError, Meter};
+
+/// How long a client's large frame may hold its share of memory.
+const LARGE_FRAME: Duration = Duration::from_secs(60);
+
+pub(super) struct Reader<'a, S> {
+    pub stream: S,
+    /// A peer that does not read our replies is not read either.
+    pub outbox: &'a Outbox,
+    /// For a client: the memory that all clients share for large frames.
+    pub arriving: Option<&'a Semaphore>,
+    pub meter: &'a Meter,
+    pub used: &'a AtomicBool,
+}
+
+impl<S: AsyncRead + Unpin> Reader<'_, S> {
+    pub async fn deliver_all(
+        mut self,
+        from: Peer,
+        inbox: &impl Inbox,
+        path: Option<&Path>,
+    ) -> Result<Infallible, LinkError> {
+        let Some(path) = path else {
+            loop {
+                deliver(from, self.next().await?, inbox).await?;
+            }
+        };
+        let (departures, mut arrivals) = path.line();
+        let depart = async move {
+            loop {
+                match self.next().await {
+                    Ok(body) => departures.send(body).await,
+                    // What is in flight still arrives.
+                    Err(ended) => return Ok(ended),
+                }
+            }
+        };
+        let arrive = async {
+            while let Some(body) = arrivals.next().await {
+                deliver(from, body, inbox).await?;
+            }
+            Ok::<_, LinkError>(())
+        };
+        Err(tokio::try_join!(depart, arrive)?.0)
+    }
+
+    async fn next(&mut self) -> Result<Vec<u8>, LinkError> {
+        self.outbox.room().await;
+        let length = frame::read_length(&mut self.stream, FRAME_BYTES).await?;
+        let body = match self.arriving {
+            Some(arriving) if length > TRUSTED_BYTES => {
+                let _share = arriving.acquire_many(length as u32).await;
+                timeout(LARGE_FRAME, frame::read_body(&mut self.stream, length)).await??
+            }
+            _ => frame::read_body(&mut self.stream, length).await?,
+        };
+        self.meter.count_received(&body);
+        self.used.store(true, Relaxed);
+        Ok(body)
+    }
+}
+
+async fn deliver(from: Peer, body: Vec<u8>, inbox: &impl Inbox) -> Result<(), LinkError> {
+    let (message, bytes) = (frame::decode(&body)?, body.len());
+    drop(body);
+    inbox.deliver(from, message, bytes).await;
+    // Frames that are already decrypted never wait, so a flood of them would keep other links waiting.
+    tokio::task::coop::consume_budget().await;
+    Ok(())
+}

@@ -1,0 +1,177 @@
+//! The dialling side of a link. It connects when it is used, and again for as long as it is used.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::time::{Duration, Instant};
+
+use keel_proof::Server;
+use keel_wire::{FRAME_BYTES, Message};
+use tokio::io::{AsyncRead, AsyncWriteExt};
+use tokio::sync::Notify;
+use tokio::task::AbortHandle;
+use tokio::time::{sleep, timeout};
+use tokio_rustls::TlsConnector;
+
+use crate::hello::{GREETING_BYTES, Hello, Welcome};
+use crate::outbox::Outbox;
+use crate::{Endpoint, Frame, LinkError, Meter, entropy, frame, socket, tls};
+
+/// Covers the kernel's first repeat of a lost SYN. Its later ones are slower than dialling afresh.
+const CONNECT: Duration = Duration::from_millis(1800);
+
+/// For each of the TLS handshake and the greeting.
+pub(crate) const HANDSHAKE: Duration = Duration::from_secs(5);
+
+const FIRST_PAUSE: Duration = Duration::from_millis(25);
+const LONGEST_PAUSE: Duration = Duration::from_millis(500);
+
+/// How long a frame outlives failed dials. After that, whoever sent it has sent something newer.
+const KEEP_UNSENT: Duration = Duration::from_secs(1);
+
+/// A link that goes unused for one whole period is closed.
+pub(crate) const IDLE: Duration = Duration::from_secs(60);
+
+#[derive(Debug)]
+pub enum LinkEvent {
+    /// The server accepted us.
+    Up,
+    Message(Message),
+    /// A dial failed or the connection ended. What was written to it may be lost, and no reply to that
+    /// will come.
+    Down(LinkError),
+}
+
+/// A link to one server. Dropping it closes it.
+pub struct Dialled {
+    shared: Arc<Shared>,
+    task: AbortHandle,
+}
+
+#[derive(Default)]
+struct Shared {
+    outbox: Outbox,
+    /// Set by any use, and cleared by the task when it dials or looks for idleness.
+    used: AtomicBool,
+    wake: Notify,
+    down: AtomicBool,
+}
+
+type OnEvent = Box<dyn FnMut(LinkEvent) + Send>;
+
+struct Task {
+    shared: Arc<Shared>,
+    address: String,
+    connector: TlsConnector,
+    hello: Frame,
+    meter: Arc<Meter>,
+}
+
+impl Dialled {
+    pub(crate) fn spawn(from: &Endpoint, to: &Server, hello: Hello, on_event: OnEvent) -> Self {
+        let shared = Arc::<Shared>::default();
+        let task = Task {
+            shared: Arc::clone(&shared),
+            address: to.address.clone(),
+            connector: from.credentials.connector(to.identity),
+            hello: Frame::of(&hello).expect("a greeting is small"),
+            meter: Arc::clone(from.meter()),
+        };
+        Self { shared, task: tokio::spawn(task.run(on_event)).abort_handle() }
+    }
+
+    /// Queues a message. False if it is too large, or if the link is too far behind.
+    pub fn send(&self, message: &Message) -> bool {
+        Frame::new(message).is_some_and(|frame| self.send_frame(frame))
+    }
+
+    pub fn send_frame(&self, frame: Frame) -> bool {
+        let queued = self.shared.outbox.push(frame, Instant::now());
+        self.warm();
+        queued
+    }
+
+    /// Counts as a use: the link is dialled if need be, and stays open for a while.
+    pub fn warm(&self) {
+        if !self.shared.used.swap(true, SeqCst) {
+            self.shared.wake.notify_one();
+        }
+    }
+
+    /// Whether the latest dial or connection failed, and none has succeeded since.
+    pub fn is_down(&self) -> bool {
+        self.shared.down.load(SeqCst)
+    }
+
+    /// Waits until the queue is short, so that a sender of much content does not overflow it.
+    pub async fn room(&self) {
+        self.shared.outbox.room().await;
+    }
+}
+
+impl Drop for Dialled {
+    fn drop(&mut self) {
+        self.task.abort();
+    }
+}
+
+impl Task {
+    async fn run(self, mut on_event: OnEvent) {
+        let shared = &self.shared;
+        let mut pause = FIRST_PAUSE;
+        loop {
+            while !shared.used.swap(false, SeqCst) && shared.outbox.is_empty() {
+                shared.wake.notified().await;
+            }
+            // Boxed, so that a link which is not connected holds no room for a connection.
+            let Err(error) = Box::pin(self.converse(&mut on_event)).await;
+            let was_down = shared.down.swap(error != LinkError::Idle, SeqCst);
+            on_event(LinkEvent::Down(error));
+
+            pause = if was_down { LONGEST_PAUSE.min(2 * pause) } else { FIRST_PAUSE };
+            // Jitter keeps a site's servers from all dialling a restarted peer in the same instant.
+            sleep(pause.mul_f64(0.5 + f64::from(entropy().0[0]) / 512.0)).await;
+            shared.outbox.discard_older_than(KEEP_UNSENT);
+        }
+    }
+
+    async fn converse(&self, on_event: &mut OnEvent) -> Result<Infallible, LinkError> {
+        let stream = timeout(CONNECT, socket::connect(&self.address)).await??;
+        let mut stream = timeout(HANDSHAKE, self.connector.connect(tls::any_name(), stream)).await??;
+        stream.write_all(self.hello.bytes()).await?;
+        stream.flush().await?;
+        let (reader, writer) = tokio::io::split(stream);
+        tokio::select! {
+            ended = self.receive(reader, on_event) => ended,
+            ended = self.shared.outbox.pump(writer, &self.meter) => ended,
+            () = unused_for(IDLE, &self.shared.used) => Err(LinkError::Idle),
+        }
+    }
+
+    async fn receive(
+        &self,
+        mut reader: impl AsyncRead + Unpin,
+        on_event: &mut OnEvent,
+    ) -> Result<Infallible, LinkError> {
+        let welcome = timeout(HANDSHAKE, frame::read(&mut reader, GREETING_BYTES)).await??;
+        frame::decode::<Welcome>(&welcome)??;
+        self.shared.down.store(false, SeqCst);
+        on_event(LinkEvent::Up);
+        loop {
+            let body = frame::read(&mut reader, FRAME_BYTES).await?;
+            self.meter.count_received(&body);
+            self.shared.used.store(true, SeqCst);
+            on_event(LinkEvent::Message(frame::decode(&body)?));
+        }
+    }
+}
+
+/// Ends when nobody has set the flag for one whole period.
+pub(crate) async fn unused_for(period: Duration, used: &AtomicBool) {
+    loop {
+        sleep(period).await;
+        if !used.swap(false, SeqCst) {
+            return;
+        }
+    }
+}

@@ -1,0 +1,88 @@
+//! Our own end of every link: who we are, and how much we have sent.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+use keel_proof::{ClusterId, Hash, PublicKey, SecretKey, Server, SiteId};
+use keel_wire::{Lane, VERSION};
+
+use crate::frame::HEADER_BYTES;
+use crate::hello::Hello;
+use crate::tls::Credentials;
+use crate::{Dialer, Dialled, LinkEvent};
+
+#[derive(Clone)]
+pub struct Endpoint {
+    cluster: ClusterId,
+    dialer: Dialer,
+    key: PublicKey,
+    pub(crate) credentials: Arc<Credentials>,
+    meter: Arc<Meter>,
+}
+
+/// Counts the bytes of frames, without what TLS and TCP add.
+#[derive(Debug, Default)]
+pub struct Meter {
+    sent: AtomicU64,
+    received: AtomicU64,
+}
+
+impl Endpoint {
+    /// Any key will do. Servers know a user by a pass, not by the link.
+    pub fn client(cluster: ClusterId, key: &SecretKey, site: SiteId) -> Self {
+        Self::new(cluster, key, Dialer { site, server: None })
+    }
+
+    pub fn server(cluster: ClusterId, identity: &SecretKey, me: &Server) -> Self {
+        Self::new(cluster, identity, Dialer { site: me.site, server: Some(me.id) })
+    }
+
+    fn new(cluster: ClusterId, key: &SecretKey, dialer: Dialer) -> Self {
+        let credentials = Arc::new(Credentials::new(key));
+        Self { cluster, dialer, key: key.public(), credentials, meter: Arc::default() }
+    }
+
+    /// A link that is dialled when it is first used. Must be called within a tokio runtime.
+    /// `on_event` runs on the link's task, and nothing more is read until it returns.
+    pub fn link(&self, to: &Server, lane: Lane, on_event: impl FnMut(LinkEvent) + Send + 'static) -> Dialled {
+        let hello = Hello { version: VERSION, cluster: self.cluster, lane, dialer: self.dialer };
+        Dialled::spawn(self, to, hello, Box::new(on_event))
+    }
+
+    pub fn key(&self) -> PublicKey {
+        self.key
+    }
+
+    pub fn meter(&self) -> &Arc<Meter> {
+        &self.meter
+    }
+}
+
+impl Meter {
+    pub fn sent(&self) -> u64 {
+        self.sent.load(Relaxed)
+    }
+
+    pub fn received(&self) -> u64 {
+        self.received.load(Relaxed)
+    }
+
+    pub(crate) fn count_sent(&self, bytes: usize) {
+        self.sent.fetch_add(bytes as u64, Relaxed);
+    }
+
+    pub(crate) fn count_received(&self, body: &[u8]) {
+        self.received.fetch_add((HEADER_BYTES + body.len()) as u64, Relaxed);
+    }
+}
+
+/// 32 secret bytes from the operating system.
+pub fn entropy() -> Hash {
+    let mut bytes = [0; 32];
+    getrandom::fill(&mut bytes).expect("the operating system has randomness");
+    Hash(bytes)
+}
+
+pub fn random_key() -> SecretKey {
+    SecretKey::from_seed(entropy().0)
+}

@@ -1,0 +1,64 @@
+//! The first frame each way: the dialer's [`Hello`], and the [`Welcome`] that answers it.
+//!
+//! The dialer does not wait for the answer before it sends messages, which saves a round trip. The
+//! place of `version` and the encoding of [`Refusal::Version`] never change, so that any two versions
+//! can tell each other what is wrong.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use keel_proof::{ClusterId, Directory, PublicKey, ServerId, SiteId};
+use keel_wire::{Lane, VERSION};
+
+/// The limit on both frames.
+pub(crate) const GREETING_BYTES: usize = 1024;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Hello {
+    pub version: u16,
+    pub cluster: ClusterId,
+    pub lane: Lane,
+    pub dialer: Dialer,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Dialer {
+    /// The dialer's own word.
+    pub site: SiteId,
+    /// Proved by its key. `None` is a client.
+    pub server: Option<ServerId>,
+}
+
+pub(crate) type Welcome = Result<(), Refusal>;
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, thiserror::Error)]
+pub enum Refusal {
+    #[error("the server speaks wire version {server} and the caller version {dialer}; upgrade the older one")]
+    Version { server: u16, dialer: u16 },
+    #[error("the server belongs to another cluster, {:.16}; check the founding document", .0.0)]
+    Cluster(ClusterId),
+    #[error("the server's directory does not list server {0} with the caller's key")]
+    Stranger(ServerId),
+    #[error("the server has no room for another client")]
+    Full,
+    #[error("the greeting is malformed")]
+    Malformed,
+}
+
+impl Hello {
+    /// Judges the first frame from a dialer who proved that it holds `key`.
+    pub fn check(body: &[u8], key: &PublicKey, directory: &Directory) -> Result<Self, Refusal> {
+        let version = u16::from_le_bytes(*body.first_chunk().ok_or(Refusal::Malformed)?);
+        if version != VERSION {
+            return Err(Refusal::Version { server: VERSION, dialer: version });
+        }
+        let hello: Self = borsh::from_slice(body).map_err(|_| Refusal::Malformed)?;
+        if hello.cluster != directory.cluster {
+            return Err(Refusal::Cluster(directory.cluster));
+        }
+        match hello.dialer.server {
+            Some(id) if directory.servers.get(&id).is_none_or(|server| server.identity != *key) => {
+                Err(Refusal::Stranger(id))
+            }
+            _ => Ok(hello),
+        }
+    }
+}

@@ -1,0 +1,32 @@
+//! Links: length-framed [`Message`](keel_wire::Message)s over mutual TLS with pinned keys.
+//!
+//! - A link is one connection for one [`Lane`](keel_wire::Lane), so a vote never queues behind content.
+//! - Servers send only on links that they dialled. A client is answered on the link that it dialled.
+//! - Sending never waits, and is best effort. Receiving waits, which slows the sender through TCP.
+//! - Whatever a peer does, it costs a bounded amount of memory and a bounded number of sockets.
+//!
+//! An [`Endpoint`] dials; that is all a client needs. A server's [`Network`] also accepts.
+
+mod accept;
+mod clock;
+mod dial;
+mod endpoint;
+mod error;
+mod frame;
+mod hello;
+mod network;
+mod outbox;
+mod socket;
+mod tls;
+mod wan;
+
+pub use accept::Inbox;
+pub use clock::{now, sleep_until};
+pub use dial::{Dialled, LinkEvent};
+pub use endpoint::{Endpoint, Meter, entropy, random_key};
+pub use error::LinkError;
+pub use frame::Frame;
+pub use hello::{Dialer, Refusal};
+pub use network::Network;
+pub use socket::listen;
+pub use wan::Wan;

@@ -1,0 +1,101 @@
+//! All the links of one server, by peer.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use keel_machine::Peer;
+use keel_proof::{Directory, Server, ServerId};
+use keel_wire::{Lane, Message};
+use parking_lot::RwLock;
+use tokio::net::TcpListener;
+use tokio::runtime::Handle;
+
+use crate::accept::{Acceptor, Clients};
+use crate::{Dialled, Endpoint, Frame, Inbox, LinkError, LinkEvent, Meter, Wan};
+
+pub struct Network {
+    endpoint: Endpoint,
+    runtime: Handle,
+    directory: Arc<RwLock<Arc<Directory>>>,
+    dialled: RwLock<HashMap<(ServerId, Lane), Dialled>>,
+    clients: Arc<Clients>,
+    wan: Option<Arc<dyn Wan>>,
+}
+
+impl Network {
+    /// Must be called within a tokio runtime, on which all links then run.
+    pub fn new(endpoint: Endpoint, directory: Arc<Directory>, wan: Option<Arc<dyn Wan>>) -> Self {
+        let directory = Arc::new(RwLock::new(directory));
+        let (dialled, clients) = Default::default();
+        Self { endpoint, runtime: Handle::current(), directory, dialled, clients, wan }
+    }
+
+    /// Accepts connections in the background, for as long as the runtime lives.
+    pub fn serve(&self, listener: TcpListener, inbox: Arc<impl Inbox>) {
+        let (directory, clients) = (Arc::clone(&self.directory), Arc::clone(&self.clients));
+        let acceptor = Acceptor::new(&self.endpoint, directory, clients, self.wan.clone(), inbox);
+        self.runtime.spawn(Arc::new(acceptor).run(listener));
+    }
+
+    /// False if the message was dropped at once: the peer is unknown, gone or too far behind.
+    pub fn send(&self, to: Peer, message: &Message) -> bool {
+        Frame::new(message).is_some_and(|frame| self.send_frame(to, message.lane(), frame))
+    }
+
+    pub fn send_frame(&self, to: Peer, lane: Lane, frame: Frame) -> bool {
+        match to {
+            Peer::Server(server) => self.with_link(server, lane, |link| link.send_frame(frame)) == Some(true),
+            Peer::Client(link) => self.clients.send(link, frame),
+        }
+    }
+
+    /// Opens a link ahead of need, or keeps it open.
+    pub fn warm(&self, server: ServerId, lane: Lane) {
+        self.with_link(server, lane, Dialled::warm);
+    }
+
+    /// Closes the links that we dialled to servers whose key or address is no longer listed.
+    pub fn set_directory(&self, new: Arc<Directory>) {
+        let old = std::mem::replace(&mut *self.directory.write(), Arc::clone(&new));
+        self.dialled.write().retain(|(server, _), _| old.servers.get(server) == new.servers.get(server));
+    }
+
+    /// Beyond this many connections of clients, new ones are refused.
+    pub fn limit_clients(&self, most: usize) {
+        self.clients.limit(most);
+    }
+
+    pub fn clients(&self) -> usize {
+        self.clients.count()
+    }
+
+    pub fn meter(&self) -> &Meter {
+        self.endpoint.meter()
+    }
+
+    fn with_link<T>(&self, server: ServerId, lane: Lane, act: impl FnOnce(&Dialled) -> T) -> Option<T> {
+        if let Some(link) = self.dialled.read().get(&(server, lane)) {
+            return Some(act(link));
+        }
+        let mut dialled = self.dialled.write();
+        let directory = self.directory.read();
+        let to = directory.servers.get(&server)?;
+        let _entered = self.runtime.enter();
+        Some(act(dialled
+            .entry((server, lane))
+            .or_insert_with(|| self.endpoint.link(to, lane, logger(to, lane)))))
+    }
+}
+
+/// Logs changes only, so that a dead peer is one line and not two a second.
+fn logger(to: &Server, lane: Lane) -> impl FnMut(LinkEvent) + use<> {
+    let (name, mut last) = (to.name.clone(), None);
+    move |event| match event {
+        LinkEvent::Up if last.take().is_some() => tracing::info!(?lane, "{name} is reachable again"),
+        LinkEvent::Down(error) if error != LinkError::Idle && last.as_ref() != Some(&error) => {
+            tracing::warn!(?lane, "{name} {error}");
+            last = Some(error);
+        }
+        _ => {}
+    }
+}

@@ -1,0 +1,189 @@
+//! The frames that wait to be written to one connection, bounded in bytes.
+//!
+//! Whatever has gathered while the last write was under way goes out in the next, so a busy link makes
+//! few system calls and a quiet one adds no delay.
+
+use std::collections::VecDeque;
+use std::convert::Infallible;
+use std::io::IoSlice;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use tokio::io::{AsyncWrite, AsyncWriteExt};
+use tokio::sync::Notify;
+use tokio::time::timeout;
+
+use crate::{Frame, LinkError, Meter, sleep_until};
+
+/// The most that waits for one peer.
+const LIMIT_BYTES: usize = 64 * 1024 * 1024;
+
+/// Below this, a sender that can wait is told to go on.
+const ROOMY_BYTES: usize = 8 * 1024 * 1024;
+
+/// What a connection may queue even when its pool is spent, so that hoarders cannot silence the rest.
+const ALLOWANCE_BYTES: usize = 128 * 1024;
+
+/// The most that all of a server's clients may have waiting, beyond their allowances.
+const POOL_BYTES: usize = 256 * 1024 * 1024;
+
+/// The frames of one write, at most.
+const RUN_FRAMES: usize = 256;
+
+/// A peer that takes no byte for this long is dropped.
+const STALL: Duration = Duration::from_secs(10);
+
+/// The bytes that wait in a group of outboxes.
+pub(crate) type Pool = Arc<AtomicUsize>;
+
+#[derive(Default)]
+pub(crate) struct Outbox {
+    /// Each with the moment from which it may be written.
+    frames: Mutex<VecDeque<(Instant, Frame)>>,
+    /// Includes the run that is being written.
+    bytes: AtomicUsize,
+    pool: Pool,
+    filled: Notify,
+    drained: Notify,
+}
+
+/// Frames that have left the queue, and are still charged to it.
+struct Run<'a> {
+    outbox: &'a Outbox,
+    frames: Vec<Frame>,
+}
+
+impl Outbox {
+    pub fn sharing(pool: &Pool) -> Self {
+        let mut outbox = Self::default();
+        outbox.pool = Arc::clone(pool);
+        outbox
+    }
+
+    /// False if the frame was dropped for lack of room.
+    pub fn push(&self, frame: Frame, due: Instant) -> bool {
+        let size = frame.bytes().len();
+        let mut frames = self.frames.lock();
+        let backlog = self.bytes.load(SeqCst) + size;
+        if backlog > LIMIT_BYTES || (backlog > ALLOWANCE_BYTES && self.pool.load(SeqCst) > POOL_BYTES) {
+            return false;
+        }
+        self.bytes.fetch_add(size, SeqCst);
+        self.pool.fetch_add(size, SeqCst);
+        frames.push_back((due, frame));
+        let first = frames.len() == 1;
+        drop(frames);
+        if first {
+            self.filled.notify_one();
+        }
+        true
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.frames.lock().is_empty()
+    }
+
+    pub async fn room(&self) {
+        loop {
+            let drained = self.drained.notified();
+            if self.bytes.load(SeqCst) < ROOMY_BYTES {
+                return;
+            }
+            drained.await;
+        }
+    }
+
+    pub fn discard_older_than(&self, age: Duration) {
+        if let Some(moment) = Instant::now().checked_sub(age) {
+            self.take(moment, usize::MAX);
+        }
+    }
+
+    /// Writes frames as they fall due, until the connection fails.
+    pub async fn pump(
+        &self,
+        mut writer: impl AsyncWrite + Unpin,
+        meter: &Meter,
+    ) -> Result<Infallible, LinkError> {
+        loop {
+            let next = self.frames.lock().front().map(|(due, _)| *due);
+            let Some(due) = next else {
+                self.filled.notified().await;
+                continue;
+            };
+            sleep_until(due).await;
+            let run = self.take(Instant::now(), RUN_FRAMES);
+            let mut slices: Vec<_> = run.frames.iter().map(|frame| IoSlice::new(frame.bytes())).collect();
+            let mut unwritten = slices.as_mut_slice();
+            while !unwritten.is_empty() {
+                match timeout(STALL, writer.write_vectored(unwritten)).await?? {
+                    0 => return Err(LinkError::Closed),
+                    written => IoSlice::advance_slices(&mut unwritten, written),
+                }
+            }
+            timeout(STALL, writer.flush()).await??;
+            meter.count_sent(run.bytes());
+        }
+    }
+
+    fn take(&self, due_by: Instant, most: usize) -> Run<'_> {
+        let mut frames = self.frames.lock();
+        let count = frames.iter().take(most).take_while(|(due, _)| *due <= due_by).count();
+        Run { outbox: self, frames: frames.drain(..count).map(|(_, frame)| frame).collect() }
+    }
+}
+
+impl Run<'_> {
+    fn bytes(&self) -> usize {
+        self.frames.iter().map(|frame| frame.bytes().len()).sum()
+    }
+}
+
+impl Drop for Run<'_> {
+    fn drop(&mut self) {
+        let bytes = self.bytes();
+        self.outbox.pool.fetch_sub(bytes, SeqCst);
+        if self.outbox.bytes.fetch_sub(bytes, SeqCst) >= ROOMY_BYTES {
+            self.outbox.drained.notify_waiters();
+        }
+    }
+}
+
+impl Drop for Outbox {
+    fn drop(&mut self) {
+        self.pool.fetch_sub(*self.bytes.get_mut(), SeqCst);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn fill(outbox: &Outbox) -> usize {
+        let frame = Frame::of(&vec![0u8; 100_000]).unwrap();
+        while outbox.push(frame.clone(), Instant::now()) {}
+        outbox.bytes.load(SeqCst)
+    }
+
+    #[test]
+    fn hoarders_spend_the_pool_but_not_the_allowances_of_others() {
+        let pool = Pool::default();
+        let outboxes: Vec<_> = (0..20).map(|_| Outbox::sharing(&pool)).collect();
+        let held: Vec<_> = outboxes.iter().map(fill).collect();
+        assert!(held.iter().all(|bytes| (1..=LIMIT_BYTES).contains(bytes)));
+        assert!(held.iter().sum::<usize>() <= POOL_BYTES + 20 * ALLOWANCE_BYTES);
+        drop(outboxes);
+        assert_eq!(pool.load(SeqCst), 0);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_peer_that_never_reads_is_dropped() {
+        let (outbox, (writer, _unread)) = (Outbox::default(), tokio::io::duplex(1024));
+        fill(&outbox);
+        assert_eq!(outbox.pump(writer, &Meter::default()).await, Err(LinkError::TimedOut));
+        outbox.discard_older_than(Duration::ZERO);
+        assert_eq!(outbox.bytes.load(SeqCst), 0);
+    }
+}

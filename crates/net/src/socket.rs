@@ -1,0 +1,79 @@
+//! Socket options, so that Keel needs no tuned kernel.
+
+use std::io;
+use std::net::{SocketAddr, ToSocketAddrs};
+use std::sync::LazyLock;
+use std::time::Duration;
+
+use socket2::{Domain, SockRef, Socket, TcpKeepalive, Type};
+use tokio::io::BufReader;
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
+
+/// A connection starts with a window of this size rather than growing one over many round trips.
+const BUFFER_BYTES: usize = 4 * 1024 * 1024;
+
+/// A peer that acknowledges nothing for this long is dialled afresh. Left alone, TCP would back off for
+/// minutes, and stay silent long after a partition has healed.
+const UNANSWERED: Duration = Duration::from_secs(4);
+
+/// When a quiet connection is first probed.
+const QUIET: Duration = Duration::from_secs(10);
+
+/// rustls asks for 4 KiB at a time, which would be a system call each.
+const READ_AHEAD_BYTES: usize = 32 * 1024;
+
+/// Asking for a buffer size turns the kernel's own tuning off. That is a loss where the kernel caps
+/// the size far below what we ask for, so there we do not ask.
+static LARGE_BUFFERS_ALLOWED: LazyLock<bool> = LazyLock::new(|| {
+    let granted = || -> io::Result<usize> {
+        let probe = Socket::new(Domain::IPV4, Type::STREAM, None)?;
+        enlarge(&probe)?;
+        Ok(probe.recv_buffer_size()?.min(probe.send_buffer_size()?))
+    };
+    granted().is_ok_and(|bytes| bytes >= BUFFER_BYTES)
+});
+
+pub(crate) type Stream = BufReader<TcpStream>;
+
+/// Must be called within a tokio runtime.
+pub fn listen(address: &str) -> io::Result<TcpListener> {
+    let address = address.to_socket_addrs()?.next().ok_or(io::ErrorKind::AddrNotAvailable)?;
+    let socket = open(address)?;
+    socket.set_reuseaddr(true)?;
+    socket.bind(address)?;
+    socket.listen(4096)
+}
+
+pub(crate) async fn connect(address: &str) -> io::Result<Stream> {
+    let mut failure = io::ErrorKind::AddrNotAvailable.into();
+    for address in tokio::net::lookup_host(address).await? {
+        match open(address)?.connect(address).await {
+            Ok(stream) => return prepare(stream),
+            Err(error) => failure = error,
+        }
+    }
+    Err(failure)
+}
+
+pub(crate) fn prepare(stream: TcpStream) -> io::Result<Stream> {
+    stream.set_nodelay(true)?;
+    let socket = SockRef::from(&stream);
+    socket.set_tcp_keepalive(&TcpKeepalive::new().with_time(QUIET).with_interval(UNANSWERED / 4))?;
+    #[cfg(target_os = "linux")]
+    socket.set_tcp_user_timeout(Some(UNANSWERED))?;
+    Ok(BufReader::with_capacity(READ_AHEAD_BYTES, stream))
+}
+
+/// Buffers are sized before the TCP handshake, which fixes the window's scale.
+fn open(address: SocketAddr) -> io::Result<TcpSocket> {
+    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    if *LARGE_BUFFERS_ALLOWED {
+        enlarge(&SockRef::from(&socket))?;
+    }
+    Ok(socket)
+}
+
+fn enlarge(socket: &Socket) -> io::Result<()> {
+    socket.set_recv_buffer_size(BUFFER_BYTES)?;
+    socket.set_send_buffer_size(BUFFER_BYTES)
+}
