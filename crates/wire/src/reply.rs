@@ -20,7 +20,10 @@ pub enum Reply {
         proof: Proof,
     },
     /// The reader may not read this project: the answer is to the query for their right.
-    Denied(Answer),
+    Denied {
+        answer: Answer,
+        freshness: Option<Freshness>,
+    },
     Slice(Slice),
     Receipt(Receipt),
     Declined(Declined),

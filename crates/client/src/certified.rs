@@ -1,0 +1,55 @@
+//! An answer, with the evidence for it.
+
+use std::ops::Deref;
+use std::time::Duration;
+
+use keel_proof::{Certificate, Outcome, Proof, ServerId, Verified, VersionNumber};
+
+use crate::Error;
+
+/// A value that was proved against a head which 2f+1 members signed.
+#[derive(Clone, Debug)]
+pub struct Certified<T> {
+    pub value: T,
+    pub certificate: Verified<Certificate>,
+    pub proof: Proof,
+    /// How old the answer may be, by this machine's clock. Zero for a fresh read and for an update.
+    pub age: Duration,
+    /// Who handed it over. That server is not trusted.
+    pub server: ServerId,
+}
+
+impl<T> Certified<T> {
+    /// Splits off the value, so that the evidence can go [`Self::with`] another form of it.
+    pub(crate) fn split(self) -> (T, Certified<()>) {
+        let Self { value, certificate, proof, age, server } = self;
+        (value, Certified { value: (), certificate, proof, age, server })
+    }
+}
+
+impl Certified<()> {
+    pub(crate) fn with<T>(self, value: T) -> Certified<T> {
+        let Self { value: (), certificate, proof, age, server } = self;
+        Certified { value, certificate, proof, age, server }
+    }
+}
+
+impl<T> Deref for Certified<T> {
+    type Target = T;
+
+    fn deref(&self) -> &T {
+        &self.value
+    }
+}
+
+impl Certified<Outcome> {
+    /// The version that the update made, with every other outcome as an error.
+    pub fn saved(&self) -> Result<VersionNumber, Error> {
+        match self.value {
+            Outcome::Saved(version) => Ok(version),
+            Outcome::Conflict { latest, live } => Err(Error::Conflict { latest, live }),
+            Outcome::Absent(_) => Err(Error::NotFound("there is no such file".into())),
+            Outcome::Refused(refusal) => Err(Error::Refused(refusal)),
+        }
+    }
+}

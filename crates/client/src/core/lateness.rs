@@ -1,0 +1,38 @@
+//! How much longer than the network alone an answer may take before it counts as late.
+
+use std::time::Duration;
+
+/// The usual excess falls fast and rises slowly, so it follows the quicker answers. A slow signer or
+/// disk delays all of them and so earns slack. One slow leader among many does not, and none gets past the cap.
+pub(crate) struct Slack {
+    usual: Duration,
+    least: Duration,
+    most: Duration,
+}
+
+impl Slack {
+    pub fn for_saves() -> Self {
+        Self::between(Duration::from_millis(100), Duration::from_millis(350))
+    }
+
+    pub fn for_reads() -> Self {
+        Self::between(Duration::from_millis(40), Duration::from_millis(400))
+    }
+
+    fn between(least: Duration, most: Duration) -> Self {
+        Self { usual: Duration::ZERO, least, most }
+    }
+
+    pub fn allowed(&self) -> Duration {
+        (self.least + 2 * self.usual).min(self.most)
+    }
+
+    pub fn observe(&mut self, excess: Duration) {
+        let excess = excess.min(self.most);
+        if excess > self.usual {
+            self.usual += (excess - self.usual) / 16;
+        } else {
+            self.usual -= (self.usual - excess) / 4;
+        }
+    }
+}

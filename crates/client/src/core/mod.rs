@@ -1,0 +1,200 @@
+//! All of a client's decisions, with no IO and no clock: operations and replies in, messages and
+//! results out. [`crate::Client`] runs it over the network, and the simulator runs it over none.
+//!
+//! Each operation is an errand with one timer. The errands share what the client has learnt.
+
+mod errand;
+mod knowledge;
+mod lateness;
+mod read;
+mod route;
+mod search;
+mod session;
+mod tally;
+mod update;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use keel_machine::{Instant, Now};
+use keel_proof::{Blob, Directory, Found, Hash, Key, Outcome, Query, RequestKey, ServerId, SiteId, Verifier};
+use keel_wire::reply::Reply;
+use keel_wire::tree::Span;
+use keel_wire::{Message, Tag};
+
+use crate::{Certified, Error};
+use errand::{Errand, Step, Turn};
+pub use knowledge::Knowledge;
+use read::Read;
+pub use session::{Floor, Prepared, Session};
+use update::Update;
+
+pub enum Operation {
+    Update(Prepared),
+    /// `span` asks for those bytes of the version found too, if its content is a single chunk.
+    Read {
+        query: Query,
+        span: Option<Span>,
+        recency: Recency,
+    },
+    /// Asks what became of a request on this file, without submitting it.
+    Recall {
+        key: Key,
+        request: RequestKey,
+    },
+}
+
+/// How new a read's answer must be. Either way, it is never older than what its user has seen.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Recency {
+    /// It reflects every update that was saved before the read began.
+    Fresh,
+    /// Its head was stamped at most this long before the read began.
+    Within(Duration),
+}
+
+#[derive(Debug)]
+pub enum Done {
+    Read(Certified<Reading>),
+    /// To an update or a recall.
+    Updated(Certified<Outcome>),
+}
+
+#[derive(Clone, Debug)]
+pub struct Reading {
+    pub found: Found,
+    /// The bytes of the span, if one was asked for and the version's content is a single chunk.
+    pub bytes: Option<Blob>,
+}
+
+pub enum Output {
+    /// Best effort.
+    Send(ServerId, Message),
+    Finished(Tag, Result<Done, Error>),
+    /// A ring has a member that the directory lacks. Read the catalog's layout, and [`Knowledge::amend`].
+    LayoutOutdated,
+}
+
+pub struct Core {
+    knowledge: Knowledge,
+    pending: BTreeMap<Tag, Pending>,
+    timers: BTreeSet<(Instant, Tag)>,
+    last_tag: Tag,
+}
+
+struct Pending {
+    errand: Box<dyn Errand>,
+    timer: Instant,
+    deadline: Instant,
+}
+
+impl Core {
+    /// `entropy` must be secret, and different at every start: the nonces of fresh reads come from it.
+    pub fn new(directory: Arc<Directory>, site: SiteId, verifier: Verifier, entropy: Hash) -> Self {
+        Self {
+            knowledge: Knowledge::new(directory, site, verifier, entropy),
+            pending: BTreeMap::new(),
+            timers: BTreeSet::new(),
+            last_tag: Tag(0),
+        }
+    }
+
+    pub fn knowledge(&mut self) -> &mut Knowledge {
+        &mut self.knowledge
+    }
+
+    /// Begins an operation, which is `Finished` under the tag returned within `patience`.
+    pub fn start(
+        &mut self,
+        now: Now,
+        session: &Session,
+        operation: Operation,
+        patience: Duration,
+        out: &mut Vec<Output>,
+    ) -> Tag {
+        self.last_tag.0 += 1;
+        let tag = self.last_tag;
+        match Self::errand(&mut Turn { now, tag, knowledge: &mut self.knowledge, out }, session, operation) {
+            Ok(errand) => {
+                let deadline = now.instant + patience;
+                self.pending.insert(tag, Pending { errand, timer: deadline, deadline });
+                self.timers.insert((deadline, tag));
+                self.run(now, tag, out, |errand, turn| errand.advance(turn));
+            }
+            Err(error) => out.push(Output::Finished(tag, Err(error))),
+        }
+        tag
+    }
+
+    fn errand(turn: &mut Turn, session: &Session, operation: Operation) -> Result<Box<dyn Errand>, Error> {
+        let session = session.clone();
+        Ok(match operation {
+            Operation::Update(prepared) => Box::new(Update::new(turn, session, prepared)?),
+            Operation::Read { query, span, recency } => {
+                let ring = turn.knowledge.ring_asked(&query)?;
+                Box::new(Read::new(turn, session, ring, query, span, recency))
+            }
+            Operation::Recall { key, request } => {
+                let ring = turn.knowledge.ring_of(&key)?;
+                Box::new(Read::new(turn, session, ring, Query::Outcome(request), None, Recency::Fresh))
+            }
+        })
+    }
+
+    /// Forgets an operation. An update that was sent may still apply.
+    pub fn cancel(&mut self, tag: Tag) {
+        if let Some(pending) = self.pending.remove(&tag) {
+            self.timers.remove(&(pending.timer, tag));
+        }
+    }
+
+    pub fn receive(&mut self, now: Now, from: ServerId, tag: Tag, reply: Reply, out: &mut Vec<Output>) {
+        self.run(now, tag, out, |errand, turn| errand.hear(turn, from, reply));
+    }
+
+    /// Tells that the link to a server broke or came back. Links count as up until told otherwise.
+    pub fn link(&mut self, now: Now, server: ServerId, up: bool, out: &mut Vec<Output>) {
+        if self.knowledge.set_link(server, up) && !up {
+            for tag in self.pending.keys().copied().collect::<Vec<_>>() {
+                self.run(now, tag, out, |errand, turn| errand.lost(turn, server));
+            }
+        }
+    }
+
+    /// Fires the timers that are due.
+    pub fn poll(&mut self, now: Now, out: &mut Vec<Output>) {
+        let due: Vec<Tag> = self.timers.range(..=(now.instant, Tag(u64::MAX))).map(|(_, tag)| *tag).collect();
+        for tag in due {
+            if self.pending[&tag].deadline <= now.instant {
+                self.run(now, tag, out, |errand, turn| Some(Err(errand.give_up(turn))));
+            } else {
+                self.run(now, tag, out, |errand, turn| errand.advance(turn));
+            }
+        }
+    }
+
+    /// When to poll next.
+    pub fn deadline(&self) -> Option<Instant> {
+        self.timers.first().map(|(at, _)| *at)
+    }
+
+    fn run(
+        &mut self,
+        now: Now,
+        tag: Tag,
+        out: &mut Vec<Output>,
+        step: impl FnOnce(&mut dyn Errand, &mut Turn) -> Step,
+    ) {
+        let Some(pending) = self.pending.get_mut(&tag) else { return };
+        let result = step(&mut *pending.errand, &mut Turn { now, tag, knowledge: &mut self.knowledge, out });
+        if let Some(result) = result {
+            self.cancel(tag);
+            out.push(Output::Finished(tag, result));
+        } else {
+            self.timers.remove(&(pending.timer, tag));
+            pending.timer = pending.errand.wake().min(pending.deadline);
+            self.timers.insert((pending.timer, tag));
+        }
+    }
+}

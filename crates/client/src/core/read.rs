@@ -1,0 +1,203 @@
+//! A read: ask the nearest server, ask the next as well when it is late, and believe only evidence.
+//!
+//! The floor, the oldest stamp and the nonce are fixed when the read begins. Servers are told all
+//! three, so an answer that falls short of one is a lie.
+
+use std::time::Duration;
+
+use keel_machine::Instant;
+use keel_proof::content::Slice;
+use keel_proof::limits::OUTCOME_RETENTION;
+use keel_proof::{Answer, Blob, Epoch, Found, Freshness, Hash, Invalid, ProjectId, Query, RequestKey};
+use keel_proof::{RingId, ServerId, Time, Version};
+use keel_wire::Message;
+use keel_wire::reply::{Declined, Reply};
+use keel_wire::tree::{self, Span, ToTree};
+
+use super::errand::{Errand, Step, Troubles, Turn};
+use super::search::Search;
+use super::{Done, Floor, Reading, Recency, Session};
+use crate::{Account, Certified, Error, Trouble};
+
+pub(crate) struct Read {
+    session: Session,
+    ring: RingId,
+    query: Query,
+    span: Option<Span>,
+    /// The newest epoch that the client or the user knew when the read began.
+    known: Epoch,
+    floor: Floor,
+    not_before: Time,
+    nonce: Option<Hash>,
+    search: Search,
+    troubles: Troubles,
+}
+
+impl Read {
+    pub fn new(
+        turn: &mut Turn,
+        session: Session,
+        ring: RingId,
+        query: Query,
+        span: Option<Span>,
+        recency: Recency,
+    ) -> Self {
+        let (not_before, nonce) = match recency {
+            Recency::Fresh => (Time(0), Some(turn.knowledge.draw())),
+            Recency::Within(max_stale) => (turn.now.time - max_stale, None),
+        };
+        let floor = session.floor(ring);
+        let known = turn.knowledge.committee(ring).epoch;
+        let (search, troubles) = (Search::new(ring, nonce.is_some()), Troubles::default());
+        Self { session, ring, query, span, known, floor, not_before, nonce, search, troubles }
+    }
+
+    fn ask(&self, turn: &mut Turn, server: Option<ServerId>) -> Step {
+        let server = server?;
+        let read = tree::Read {
+            tag: turn.tag,
+            pass: self.session.pass(),
+            ring: self.ring,
+            epoch: turn.knowledge.committee(self.ring).epoch,
+            floor: self.floor.height,
+            not_before: self.not_before,
+            nonce: self.nonce,
+            query: self.query.clone(),
+            span: self.span,
+        };
+        turn.send(server, Message::Tree(ToTree::Read(Box::new(read))));
+        None
+    }
+
+    /// What a reply proves: the read's result, or that it is denied.
+    fn judge(&self, turn: &mut Turn, from: ServerId, reply: Reply) -> Result<Result<Done, Error>, Trouble> {
+        match reply {
+            Reply::Answer { answer, freshness, slice } => {
+                let (found, evidence) = self.verify(turn, from, &self.query, answer, freshness)?.split();
+                let bytes = self.bytes(&found, slice)?;
+                self.session.saw(&evidence.certificate.head);
+                Ok(match self.query {
+                    Query::Outcome(request) => recalled(request, &found, evidence),
+                    _ => Ok(Done::Read(evidence.with(Reading { found, bytes }))),
+                })
+            }
+            Reply::Denied { answer, freshness } => {
+                let project = self.project().ok_or(Invalid::Malformed("an outcome cannot be denied"))?;
+                let right = Query::Right(project, self.session.user());
+                let denial = self.verify(turn, from, &right, answer, freshness)?;
+                if denial.value != Found::Right(None) {
+                    return Err(Invalid::Malformed("it denies a right that its proof shows").into());
+                }
+                self.session.saw(&denial.certificate.head);
+                Ok(Err(Error::Denied))
+            }
+            Reply::Declined(declined) => Err(turn.declined(self.ring, declined)),
+            _ => Err(Invalid::Malformed("it is no reply to a read").into()),
+        }
+    }
+
+    fn verify(
+        &self,
+        turn: &mut Turn,
+        server: ServerId,
+        query: &Query,
+        answer: Answer,
+        freshness: Option<Freshness>,
+    ) -> Result<Certified<Found>, Trouble> {
+        let certificate = turn.certificate(self.ring, self.known, &answer)?;
+        let head = &certificate.head;
+        if head.height < self.floor.height {
+            return Err(Invalid::Malformed("it is older than what you have seen").into());
+        }
+        if head.time < self.not_before {
+            return Err(Invalid::Malformed("it is older than you allow").into());
+        }
+        let committee = turn.knowledge.committee(self.ring);
+        if head.epoch < self.floor.epoch || (self.nonce.is_some() && head.epoch < committee.epoch) {
+            return Err(Trouble::Retired);
+        }
+        let mut age = turn.now.time.since(head.time);
+        if let Some(nonce) = &self.nonce {
+            let freshness = freshness.ok_or(Invalid::NotFresh)?;
+            turn.knowledge.verifier().freshness(committee, &certificate, nonce, &freshness)?;
+            age = Duration::ZERO;
+        }
+        let value = certificate.lookup(query, &answer.proof)?.into_inner();
+        Ok(Certified { value, certificate, proof: answer.proof, age, server })
+    }
+
+    fn bytes(&self, found: &Found, slice: Option<Slice>) -> Result<Option<Blob>, Trouble> {
+        let (Some(span), Found::Version(Some(Version { content: Some(content), .. }))) = (self.span, found)
+        else {
+            return Ok(None);
+        };
+        if span.start >= span.end.min(content.size) {
+            return Ok(Some(Blob::default()));
+        }
+        if content.depth > 0 {
+            return Ok(None);
+        }
+        let slice = slice.ok_or(Trouble::Declined(Declined::NoContent))?;
+        Ok(Some(slice.verify(content.root, content.size, span.start..span.end)?.into_inner()))
+    }
+
+    fn project(&self) -> Option<ProjectId> {
+        match &self.query {
+            Query::Latest(key) | Query::Version(key, _) => Some(key.project),
+            Query::History { key, .. } | Query::List { prefix: key, .. } => Some(key.project),
+            Query::Right(project, _) => Some(*project),
+            Query::Outcome(_) => None,
+        }
+    }
+}
+
+/// A missing outcome means "never" only after the request's expiry, and before outcomes are pruned.
+fn recalled(request: RequestKey, found: &Found, evidence: Certified<()>) -> Result<Done, Error> {
+    let time = evidence.certificate.head.time;
+    match found {
+        Found::Outcome(Some(outcome)) => Ok(Done::Updated(evidence.with(*outcome))),
+        _ if request.expires < time && time < request.expires + OUTCOME_RETENTION => Err(Error::Expired),
+        _ => Err(Error::Unknown { request, account: Account::default() }),
+    }
+}
+
+impl Errand for Read {
+    fn advance(&mut self, turn: &mut Turn) -> Step {
+        let next = self.search.hedge(turn);
+        self.ask(turn, next)
+    }
+
+    fn hear(&mut self, turn: &mut Turn, from: ServerId, reply: Reply) -> Step {
+        match self.judge(turn, from, reply) {
+            Ok(result) => {
+                self.search.found(turn, from);
+                Some(result)
+            }
+            Err(trouble) => {
+                let idle = trouble == Trouble::Declined(Declined::Behind(None));
+                self.troubles.note(turn, from, trouble);
+                let next =
+                    if idle { self.search.not_following(turn, from) } else { self.search.failed(turn, from) };
+                self.ask(turn, next)
+            }
+        }
+    }
+
+    fn lost(&mut self, turn: &mut Turn, server: ServerId) -> Step {
+        let next = self.search.failed(turn, server);
+        self.ask(turn, next)
+    }
+
+    fn wake(&self) -> Instant {
+        self.search.wake()
+    }
+
+    fn give_up(&mut self, turn: &mut Turn) -> Error {
+        let tried = self.search.tried(turn);
+        let account = self.troubles.account(turn.knowledge, tried);
+        match self.query {
+            Query::Outcome(request) => Error::Unknown { request, account },
+            _ => account.into_failed_read(),
+        }
+    }
+}

@@ -1,0 +1,87 @@
+//! One errand's walk along a [`Route`](super::route::Route): a server at a time, in rounds.
+//!
+//! A server that is late stays asked, so the first good answer wins, whoever sends it.
+
+use std::time::Duration;
+
+use keel_machine::Instant;
+use keel_proof::{RingId, ServerId};
+
+use super::errand::Turn;
+
+const FIRST_PAUSE: Duration = Duration::from_millis(50);
+const LONGEST_PAUSE: Duration = Duration::from_secs(1);
+
+pub(crate) struct Search {
+    ring: RingId,
+    fresh: bool,
+    round: u32,
+    /// In this round, with when.
+    asked: Vec<(ServerId, Instant)>,
+    /// The server asked last, until it is late or fails.
+    awaited: Option<ServerId>,
+    wake: Instant,
+}
+
+impl Search {
+    pub fn new(ring: RingId, fresh: bool) -> Self {
+        Self { ring, fresh, round: 0, asked: Vec::new(), awaited: None, wake: Instant::default() }
+    }
+
+    pub fn wake(&self) -> Instant {
+        self.wake
+    }
+
+    /// Gives up waiting for the last server alone, and names the next to ask, if it is time to ask one.
+    pub fn hedge(&mut self, turn: &mut Turn) -> Option<ServerId> {
+        let now = turn.now.instant;
+        let (route, servers) = turn.knowledge.route(self.ring, self.fresh);
+        if let Some(server) = self.awaited.take() {
+            route.missed(now, server);
+        }
+        let Some(choice) = route.choose(now, servers, |server| self.asked_at(server).is_some()) else {
+            self.asked.clear();
+            self.wake = turn.back_off(FIRST_PAUSE, self.round, LONGEST_PAUSE);
+            self.round += 1;
+            return None;
+        };
+        self.asked.push((choice.server, now));
+        self.awaited = Some(choice.server);
+        self.wake = now + choice.hedge_after;
+        self.awaited
+    }
+
+    /// This server will give no good answer. Names the next to ask, unless another is still awaited.
+    pub fn failed(&mut self, turn: &mut Turn, server: ServerId) -> Option<ServerId> {
+        if self.awaited == Some(server) { self.hedge(turn) } else { None }
+    }
+
+    /// As [`Self::failed`], for a server that does not follow the ring. One at our own site costs next
+    /// to nothing to ask, and begins to follow only if it keeps being asked.
+    pub fn not_following(&mut self, turn: &mut Turn, server: ServerId) -> Option<ServerId> {
+        if self.awaited == Some(server) && turn.knowledge.route(self.ring, self.fresh).0.is_local(server) {
+            self.awaited = None;
+            return self.hedge(turn);
+        }
+        self.failed(turn, server)
+    }
+
+    pub fn found(&self, turn: &mut Turn, server: ServerId) {
+        if let Some(asked) = self.asked_at(server) {
+            turn.knowledge.route(self.ring, self.fresh).0.answered(server, turn.now.instant.since(asked));
+        }
+    }
+
+    /// The servers that were asked, or would have been if they could be reached.
+    pub fn tried(&self, turn: &mut Turn) -> Vec<ServerId> {
+        let (route, servers) = turn.knowledge.route(self.ring, self.fresh);
+        let tried = |server: &ServerId| {
+            self.round > 0 || servers.is_down(*server) || self.asked_at(*server).is_some()
+        };
+        route.servers().filter(tried).collect()
+    }
+
+    fn asked_at(&self, server: ServerId) -> Option<Instant> {
+        self.asked.iter().find(|(asked, _)| *asked == server).map(|(_, at)| *at)
+    }
+}

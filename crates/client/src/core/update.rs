@@ -1,0 +1,268 @@
+//! An update: hand it to the leader, and to every member once it is late. Only a certificate ends it.
+//!
+//! A leader could hurry just the requests that other members have seen, and so are timing. So after
+//! one late update, all of this ring's updates go to every member at once for a while.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use keel_machine::Instant;
+use keel_proof::{Certificate, Epoch, Found, Invalid, Outcome, Proof, Query, RingId, ServerId, Verified};
+use keel_wire::Message;
+use keel_wire::reply::{Declined, Reply};
+use keel_wire::ring::{Asker, ToRing};
+
+use super::errand::{Errand, Step, Troubles, Turn};
+use super::tally::{Tally, Vote};
+use super::{Done, Prepared, Session};
+use crate::{Certified, Error, Trouble};
+
+const WARINESS: Duration = Duration::from_secs(10);
+const FIRST_RESEND: Duration = Duration::from_secs(1);
+const LONGEST_RESEND: Duration = Duration::from_secs(3);
+const FIRST_BUSY_PAUSE: Duration = Duration::from_millis(50);
+
+pub(crate) struct Update {
+    session: Session,
+    prepared: Prepared,
+    ring: RingId,
+    /// The newest epoch known when the update began, and the one that it was last sent in.
+    known: Epoch,
+    sent_in: Option<Epoch>,
+    /// The only member that it was submitted to, until it has gone to all.
+    entrusted: Option<ServerId>,
+    /// When the network alone would bring the answer.
+    expected: Instant,
+    late: Instant,
+    resend: Instant,
+    resends: u32,
+    /// The members that said "busy", and when to try them again.
+    busy: BTreeSet<ServerId>,
+    retry: Option<Instant>,
+    retries: u32,
+    tally: Tally,
+    troubles: Troubles,
+}
+
+impl Update {
+    pub fn new(turn: &mut Turn, session: Session, prepared: Prepared) -> Result<Self, Error> {
+        let ring = turn.knowledge.ring_of(&prepared.request().key)?;
+        let expected = turn.now.instant + turn.knowledge.ring(ring).save_time;
+        Ok(Self {
+            session,
+            prepared,
+            ring,
+            known: turn.knowledge.committee(ring).epoch,
+            sent_in: None,
+            entrusted: None,
+            expected,
+            late: expected + turn.knowledge.save_slack.allowed(),
+            resend: turn.now.instant,
+            resends: 0,
+            busy: BTreeSet::new(),
+            retry: None,
+            retries: 0,
+            tally: Tally::default(),
+            troubles: Troubles::default(),
+        })
+    }
+
+    fn begin(&mut self, turn: &mut Turn) {
+        let now = turn.now.instant;
+        let ring = turn.knowledge.ring(self.ring);
+        let (leader, wary) = (ring.leader(), ring.wary_until > now);
+        if wary || !turn.knowledge.is_usable(now, leader) {
+            return self.submit_to_all(turn);
+        }
+        self.submit(turn, leader);
+        match self.neighbour(turn) {
+            Some(neighbour) if neighbour == leader => {}
+            Some(neighbour) => self.watch(turn, neighbour, false),
+            None => self.gather_votes(turn),
+        }
+        self.entrusted = Some(leader);
+        self.resend = self.late;
+    }
+
+    fn submit_to_all(&mut self, turn: &mut Turn) {
+        for server in Arc::clone(turn.knowledge.committee(self.ring)).servers() {
+            self.submit(turn, server);
+        }
+        if self.neighbour(turn).is_none() {
+            self.gather_votes(turn);
+        }
+        self.entrusted = None;
+        self.resend = turn.back_off(FIRST_RESEND, self.resends, LONGEST_RESEND).max(self.late);
+        self.resends += 1;
+    }
+
+    /// The member at our own site, which is the first that could hand us the certificate.
+    fn neighbour(&self, turn: &Turn) -> Option<ServerId> {
+        let members = &turn.knowledge.committee(self.ring).members;
+        let server = members.iter().find(|member| member.site == turn.knowledge.site())?.server;
+        turn.knowledge.is_usable(turn.now.instant, server).then_some(server)
+    }
+
+    fn gather_votes(&self, turn: &mut Turn) {
+        for server in Arc::clone(turn.knowledge.committee(self.ring)).servers() {
+            self.watch(turn, server, true);
+        }
+    }
+
+    fn submit(&mut self, turn: &mut Turn, server: ServerId) {
+        let asker = self.asker(turn);
+        self.sent_in = Some(asker.epoch);
+        turn.send(server, Message::Ring(ToRing::Submit { asker, update: self.prepared.update().clone() }));
+    }
+
+    fn watch(&self, turn: &mut Turn, server: ServerId, early: bool) {
+        let (asker, request) = (self.asker(turn), self.prepared.request_key());
+        turn.send(server, Message::Ring(ToRing::Await { asker, request, early }));
+    }
+
+    fn asker(&self, turn: &Turn) -> Asker {
+        Asker { tag: turn.tag, ring: self.ring, epoch: turn.knowledge.committee(self.ring).epoch }
+    }
+
+    fn be_wary(&self, turn: &mut Turn) {
+        turn.knowledge.ring(self.ring).wary_until = turn.now.instant + WARINESS;
+    }
+
+    fn judge(
+        &mut self,
+        turn: &mut Turn,
+        from: ServerId,
+        reply: Reply,
+    ) -> Result<Option<Certified<Outcome>>, Trouble> {
+        match reply {
+            Reply::Answer { answer, .. } => {
+                let certificate = turn.certificate(self.ring, self.known, &answer)?;
+                Ok(Some(self.outcome(certificate, answer.proof, from)?))
+            }
+            Reply::Vote { view, head, seal, proof } => {
+                self.count(turn, from, Vote { view, head, seal, proof })
+            }
+            Reply::Declined(declined) => Err(turn.declined(self.ring, declined)),
+            _ => Err(Invalid::Malformed("it is no reply to an update").into()),
+        }
+    }
+
+    fn count(
+        &mut self,
+        turn: &mut Turn,
+        from: ServerId,
+        vote: Vote,
+    ) -> Result<Option<Certified<Outcome>>, Trouble> {
+        let committee = turn.knowledge.committee(self.ring);
+        // A vote of another epoch is no lie. The answer that follows it brings the handover.
+        if vote.head.epoch != committee.epoch {
+            return Ok(None);
+        }
+        let Some(certificate) = self.tally.add(turn.knowledge.verifier(), committee, from, vote)? else {
+            return Ok(None);
+        };
+        // It fails only if it mixes in votes from before a handover, which is not this voter's fault.
+        let Ok(verified) = turn.knowledge.certificate(self.ring, self.known, &certificate) else {
+            return Ok(None);
+        };
+        for (server, proof) in self.tally.proofs(&certificate) {
+            match self.outcome(verified.clone(), proof.clone(), server) {
+                Ok(outcome) => return Ok(Some(outcome)),
+                Err(why) => self.troubles.note(turn, server, why.into()),
+            }
+        }
+        Ok(None)
+    }
+
+    fn outcome(
+        &self,
+        certificate: Verified<Certificate>,
+        proof: Proof,
+        server: ServerId,
+    ) -> Result<Certified<Outcome>, Invalid> {
+        match *certificate.lookup(&Query::Outcome(self.prepared.request_key()), &proof)? {
+            Found::Outcome(Some(value)) => {
+                Ok(Certified { value, certificate, proof, age: Duration::ZERO, server })
+            }
+            _ => Err(Invalid::Malformed("its head does not hold the request")),
+        }
+    }
+
+    fn finish(&self, turn: &mut Turn, outcome: Certified<Outcome>) -> Step {
+        if turn.now.instant > self.late {
+            self.be_wary(turn);
+        }
+        turn.knowledge.save_slack.observe(turn.now.instant.since(self.expected));
+        self.session.saw(&outcome.certificate.head);
+        Some(Ok(Done::Updated(outcome)))
+    }
+
+    fn work_around(&mut self, turn: &mut Turn, from: ServerId, trouble: Trouble) -> Step {
+        let busy = trouble == Trouble::Declined(Declined::Busy);
+        self.troubles.note(turn, from, trouble);
+        let committee = turn.knowledge.committee(self.ring);
+        if self.troubles.all().filter(|trouble| rejects(trouble, committee.epoch)).count()
+            >= committee.quorum()
+        {
+            return Some(Err(self.give_up(turn)));
+        }
+        if self.sent_in < Some(committee.epoch) {
+            self.submit_to_all(turn);
+        } else if busy {
+            self.busy.insert(from);
+            self.retry =
+                self.retry.or_else(|| Some(turn.back_off(FIRST_BUSY_PAUSE, self.retries, LONGEST_RESEND)));
+        } else if self.entrusted == Some(from) {
+            self.submit_to_all(turn);
+        }
+        None
+    }
+}
+
+/// Once 2f+1 members say this, waiting is futile. It is still no outcome.
+fn rejects(trouble: &Trouble, epoch: Epoch) -> bool {
+    matches!(trouble, Trouble::Declined(Declined::Invalid(judged_in, _)) if *judged_in == epoch)
+}
+
+impl Errand for Update {
+    fn advance(&mut self, turn: &mut Turn) -> Step {
+        let busy = std::mem::take(&mut self.busy);
+        self.retries += u32::from(self.retry.take().is_some());
+        if self.sent_in.is_none() {
+            self.begin(turn);
+        } else if turn.now.instant >= self.resend {
+            self.be_wary(turn);
+            self.submit_to_all(turn);
+        } else {
+            busy.into_iter().for_each(|server| self.submit(turn, server));
+        }
+        None
+    }
+
+    fn hear(&mut self, turn: &mut Turn, from: ServerId, reply: Reply) -> Step {
+        match self.judge(turn, from, reply) {
+            Ok(outcome) => self.finish(turn, outcome?),
+            Err(trouble) => self.work_around(turn, from, trouble),
+        }
+    }
+
+    fn lost(&mut self, turn: &mut Turn, server: ServerId) -> Step {
+        if self.entrusted == Some(server) {
+            self.submit_to_all(turn);
+        }
+        None
+    }
+
+    fn wake(&self) -> Instant {
+        self.retry.map_or(self.resend, |retry| retry.min(self.resend))
+    }
+
+    fn give_up(&mut self, turn: &mut Turn) -> Error {
+        let committee = turn.knowledge.committee(self.ring);
+        let awaited = committee.servers().filter(|server| !self.tally.has_voted(*server));
+        let mut account = self.troubles.account(turn.knowledge, awaited);
+        account.signatures = Some((self.tally.best(), committee.quorum())).filter(|(found, _)| *found > 0);
+        Error::Unknown { request: self.prepared.request_key(), account }
+    }
+}

@@ -1,0 +1,137 @@
+//! How an operation can fail, and which server did what on the way.
+
+use std::{fmt, io, time::Duration};
+
+use keel_proof::{Invalid, Refusal, RequestKey, ServerId, VersionNumber};
+use keel_wire::reply::Declined;
+
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    /// The update may yet apply. Submit it again, or ask for it by its key.
+    #[error("not known to be saved, and it may yet apply (request {:.16}): {account}", request.id)]
+    Unknown { request: RequestKey, account: Account },
+    /// Certified: the request's lifetime ended before the ring took it.
+    #[error("the request expired and will never apply; it is safe to make a new one")]
+    Expired,
+    #[error("no server gave an answer in time: {0}")]
+    Unavailable(Account),
+    #[error("every answer failed verification: {0}")]
+    Unverified(Account),
+    /// Certified, as the three below are.
+    #[error("you may not read this project; ask an owner to share it with you")]
+    Denied,
+    #[error("refused: {0}")]
+    Refused(Refusal),
+    #[error("conflict: the latest version is {latest}{}", if *live { "" } else { ", and the file is absent" })]
+    Conflict { latest: VersionNumber, live: bool },
+    #[error("{0}")]
+    NotFound(String),
+    #[error("no known ring holds this project")]
+    NoRing,
+    /// Nothing was sent.
+    #[error("the request is not valid: {0}")]
+    Invalid(Invalid),
+    #[error("{what}: {cause}")]
+    Io { what: String, cause: io::Error },
+}
+
+/// What a script needs to know about an error.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Class {
+    Usage,
+    NotFound,
+    Conflict,
+    /// Or the outcome is unknown.
+    Unavailable,
+    Denied,
+    Unverified,
+    /// A fault on this machine.
+    Local,
+}
+
+/// What the servers did instead of answering.
+#[derive(Clone, Debug, Default)]
+pub struct Account {
+    /// The commit votes that reached us and the number needed, if any did.
+    pub signatures: Option<(usize, usize)>,
+    pub witnesses: Vec<Witness>,
+}
+
+#[derive(Clone, Debug)]
+pub struct Witness {
+    pub server: ServerId,
+    /// The server's name and its site's.
+    pub name: String,
+    pub trouble: Trouble,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Trouble {
+    #[error("timed out")]
+    Silent,
+    #[error("is unreachable")]
+    Unreachable,
+    #[error("{0}")]
+    Declined(Declined),
+    #[error("holds only what is {:.1} s old", .0.as_secs_f64())]
+    Stale(Duration),
+    #[error("answered for members that have since been replaced")]
+    Retired,
+    /// No honest server would have sent it.
+    #[error("sent a false answer ({0})")]
+    Lied(Invalid),
+}
+
+impl Error {
+    pub fn class(&self) -> Class {
+        match self {
+            Self::Invalid(_) | Self::Refused(Refusal::Invalid) => Class::Usage,
+            Self::NotFound(_) | Self::NoRing | Self::Refused(Refusal::NoProject) => Class::NotFound,
+            Self::Conflict { .. } | Self::Refused(Refusal::Outdated) => Class::Conflict,
+            Self::Unknown { .. } | Self::Expired | Self::Unavailable(_) => Class::Unavailable,
+            Self::Denied | Self::Refused(Refusal::Denied | Refusal::Quota) => Class::Denied,
+            Self::Unverified(_) => Class::Unverified,
+            Self::Io { .. } => Class::Local,
+        }
+    }
+
+    /// For `map_err`: an IO error, with what was being attempted.
+    pub fn io(what: impl fmt::Display) -> impl FnOnce(io::Error) -> Self {
+        move |cause| Self::Io { what: what.to_string(), cause }
+    }
+}
+
+impl Account {
+    /// The error of a read that ran out of time. One honest word makes it an outage, not a forgery.
+    pub(crate) fn into_failed_read(self) -> Error {
+        let troubles = || self.witnesses.iter().map(|witness| &witness.trouble);
+        let lied = troubles().any(|trouble| matches!(trouble, Trouble::Lied(_)));
+        let explained = troubles().any(|trouble| matches!(trouble, Trouble::Declined(_) | Trouble::Stale(_)));
+        if lied && !explained { Error::Unverified(self) } else { Error::Unavailable(self) }
+    }
+}
+
+impl fmt::Display for Account {
+    /// Servers that did the same are named together.
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let mut groups: Vec<(String, Vec<&str>)> = Vec::new();
+        for witness in &self.witnesses {
+            let trouble = witness.trouble.to_string();
+            match groups.iter_mut().find(|(same, _)| *same == trouble) {
+                Some((_, names)) => names.push(&witness.name),
+                None => groups.push((trouble, vec![&witness.name])),
+            }
+        }
+        let signatures = self.signatures.map(|(found, needed)| format!("{found} of {needed} signatures"));
+        let groups = groups.iter().map(|(trouble, names)| match names.as_slice() {
+            [name] => format!("{name} {trouble}"),
+            names => format!("each of {} {trouble}", names.join(", ")),
+        });
+        let parts: Vec<_> = signatures.into_iter().chain(groups).collect();
+        if parts.is_empty() {
+            f.write_str("the ring has not taken it")
+        } else {
+            f.write_str(&parts.join("; "))
+        }
+    }
+}
