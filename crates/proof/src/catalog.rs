@@ -4,7 +4,8 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
-    Administrators, Answer, Key, Metadata, ProjectId, PublicKey, RingPlan, Server, Site, SiteId, encode,
+    Administrators, Answer, Invalid, Key, Metadata, ProjectId, PublicKey, RingId, RingPlan, Server, Site,
+    SiteId, encode,
 };
 
 const LABEL: &str = "record";
@@ -37,6 +38,8 @@ pub struct Project {
     pub home: SiteId,
     pub faults: u8,
     pub owner: PublicKey,
+    /// What the id was made with, so that nobody can claim another's id.
+    pub salt: u64,
 }
 
 /// A record with its proof, which a ring can check knowing only the founding document.
@@ -47,13 +50,42 @@ pub struct Fact {
     pub answer: Answer,
 }
 
+impl Project {
+    pub fn new(ring: RingId, name: &str, home: SiteId, faults: u8, owner: PublicKey, salt: u64) -> Self {
+        Self {
+            id: ProjectId::new(ring, name, &owner, salt),
+            name: name.to_owned(),
+            home,
+            faults,
+            owner,
+            salt,
+        }
+    }
+
+    /// Refuses a project that the catalog would not take, whatever its state.
+    pub fn check(&self) -> Result<(), Invalid> {
+        let plain = |c: char| c.is_ascii_lowercase() || c.is_ascii_digit();
+        let (name, ring) = (&self.name, self.id.born_in());
+        if name.len() > 63 || !name.starts_with(plain) || !name.chars().all(|c| plain(c) || "._-".contains(c))
+        {
+            return Err(Invalid::Malformed(
+                "a project's name has 1 to 63 of a-z, 0-9, '.', '_' and '-', and starts with a letter or digit",
+            ));
+        }
+        if ring == RingId::CATALOG || self.id != ProjectId::new(ring, name, &self.owner, self.salt) {
+            return Err(Invalid::Malformed("a project's id is not made from its name and owner"));
+        }
+        Ok(())
+    }
+}
+
 impl Record {
     pub fn key(&self) -> Key {
         match self {
-            Self::Administrators(_) => key(format!("{LAYOUT}administrators")),
+            Self::Administrators(_) => administrators_key(),
             Self::Site(site) => key(format!("{LAYOUT}sites/{}", site.id)),
             Self::Server(server) => key(format!("{LAYOUT}servers/{}", server.id)),
-            Self::Ring(plan) => key(format!("{LAYOUT}rings/{}", plan.ring)),
+            Self::Ring(plan) => ring_key(plan.ring),
             Self::User(user) => user_key(&user.key),
             Self::Project(project) => project_key(&project.name),
         }
@@ -66,6 +98,14 @@ impl Record {
     pub fn from_metadata(metadata: &Metadata) -> Option<Self> {
         borsh::from_slice(metadata.get(LABEL)?).ok()
     }
+}
+
+pub fn administrators_key() -> Key {
+    key(format!("{LAYOUT}administrators"))
+}
+
+pub fn ring_key(ring: RingId) -> Key {
+    key(format!("{LAYOUT}rings/{ring}"))
 }
 
 pub fn user_key(user: &PublicKey) -> Key {

@@ -81,6 +81,11 @@ impl ProjectId {
         Self(u128::from(ring.0) << 96)
     }
 
+    /// The ring that first held the project.
+    pub fn born_in(self) -> RingId {
+        RingId((self.0 >> 96) as u64)
+    }
+
     /// `salt` tells apart the projects that have held one name.
     pub fn new(ring: RingId, name: &str, owner: &PublicKey, salt: u64) -> Self {
         let mut low = [0; 16];

@@ -9,6 +9,18 @@ use ed25519_zebra::{SigningKey, VerificationKey};
 
 use crate::Hash;
 
+/// Every way to write a point of small order, without its sign bit. A list, because a batch may grant
+/// rights to thousands of keys, and curve arithmetic on each would stall it.
+const SMALL_ORDER: [&[u8; 64]; 7] = [
+    b"0000000000000000000000000000000000000000000000000000000000000000",
+    b"0100000000000000000000000000000000000000000000000000000000000000",
+    b"26e8958fc2b227b045c3f489f2ef98f0d5dfac05d3c63339b13802886d53fc05",
+    b"c7176a703d4dd84fba3c0b760d10670f2a2053fa2c39ccc64ec7fd7792ac037a",
+    b"ecffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff7f",
+    b"edffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff7f",
+    b"eeffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff7f",
+];
+
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
 pub struct PublicKey(pub [u8; 32]);
 
@@ -50,10 +62,10 @@ impl PublicKey {
     /// Whether anyone at all could sign for this key. ZIP-215 accepts points of small order, so they
     /// must be turned away when a key is enrolled.
     pub fn is_weak(&self) -> bool {
-        // R = the identity and s = 0 verifies under exactly the keys of small order.
-        let mut forgery = [0; 64];
-        forgery[0] = 1;
-        self.signed(&Hash::default(), &Signature(forgery))
+        let mut y = self.0;
+        y[31] &= 0x7f;
+        let mut digits = [0; 64];
+        hex::encode_to_slice(y, &mut digits).is_ok() && SMALL_ORDER.contains(&&digits)
     }
 }
 
@@ -86,5 +98,31 @@ impl fmt::Debug for SecretKey {
 impl fmt::Debug for Signature {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "sig:{}", hex::encode(&self.0[..4]))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// R = the identity and s = 0 verifies under exactly the keys of small order.
+    fn is_forgeable(key: &PublicKey) -> bool {
+        let mut forgery = [0; 64];
+        forgery[0] = 1;
+        key.signed(&Hash::default(), &Signature(forgery))
+    }
+
+    #[test]
+    fn the_weak_keys_are_the_fourteen_that_anyone_can_sign_for() {
+        let mut weak = std::collections::BTreeSet::new();
+        for (y, sign) in SMALL_ORDER.iter().flat_map(|y| [(y, 0), (y, 0x80)]) {
+            let mut key: PublicKey = str::from_utf8(*y).unwrap().parse().unwrap();
+            key.0[31] |= sign;
+            assert!(key.is_weak() && is_forgeable(&key), "{key}");
+            weak.insert(key);
+        }
+        assert_eq!(weak.len(), 14);
+        let sound = SecretKey::from_seed([1; 32]).public();
+        assert!(!sound.is_weak() && !is_forgeable(&sound));
     }
 }

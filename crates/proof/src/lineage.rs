@@ -30,7 +30,8 @@ impl Succession {
 }
 
 impl Lineage {
-    pub(crate) fn new(founded: Arc<Committee>) -> Self {
+    /// `founded` is the root of trust: it must come from the founding document or the catalog.
+    pub fn new(founded: Arc<Committee>) -> Self {
         Self { committees: Arc::new(vec![founded]), successions: Arc::default() }
     }
 

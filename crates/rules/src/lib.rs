@@ -1,16 +1,27 @@
 //! The rules of files: how a batch changes a ring's state.
 //!
 //! Execution reads only the state, the batch and the head's time, so every member and every secondary
-//! finds the same root.
-#![allow(unused_variables, dead_code)]
+//! finds the same root. An entry fails in one of two ways. One that no honest leader would propose is
+//! *invalid*, and so is its batch. Any other gets an outcome, which may be a refusal, and is certified.
+
+mod admit;
+mod catalog;
+mod draft;
+mod execution;
+mod files;
+mod import;
+mod rekey;
+mod sharing;
 
 use std::sync::Arc;
 
 use keel_proof::map::{MissingNode, NodeSource};
 use keel_proof::state::State;
-use keel_proof::{
-    Block, Committee, Directory, Entry, Head, Invalid, Outcome, RequestKey, Time, Verifier, View,
-};
+use keel_proof::{Batch, Block, Committee, Directory, Entry, Epoch, Hash, Head, Height, Invalid, KeyRange};
+use keel_proof::{Outcome, RequestKey, RingId, Time, Verifier, View};
+
+pub use draft::Draft;
+use execution::Execution;
 
 /// A head, with the state that it names.
 #[derive(Clone)]
@@ -42,48 +53,63 @@ pub struct Rules {
     pub verifier: Verifier,
 }
 
-/// A block that the leader is filling.
-pub struct Draft;
-
 impl Rules {
     /// The head of height 0, which is never certified.
     pub fn genesis(&self, nodes: Arc<dyn NodeSource>) -> Executed {
-        todo!()
+        let Committee { cluster, ring, .. } = *self.committee;
+        let mut state = State::empty(nodes);
+        if ring == RingId::CATALOG {
+            state = catalog::found(&state, &self.directory).expect("an empty state reads no disk");
+        }
+        let head = Head {
+            cluster,
+            ring,
+            range: KeyRange::born_in(ring),
+            epoch: Epoch(0),
+            height: Height(0),
+            parent: Hash::default(),
+            time: Time::default(),
+            batch: Batch::default().hash(),
+            root: state.root(),
+            handover: None,
+        };
+        Executed { head, state, outcomes: Vec::new(), successors: Vec::new() }
     }
 
-    /// Checks all that can be checked without the state: signature, shape, size, range, lifetime, receipts.
-    pub fn admit(&self, entry: &Entry, time: Time) -> Result<RequestKey, Invalid> {
-        todo!()
-    }
-
-    /// `time` must not be before the parent's.
+    /// Begins the block after `parent`, stamped `time` or the parent's time if that is later.
+    ///
+    /// # Panics
+    /// Unless `parent` is an ordinary head of this epoch, or the handover that ended the last.
     pub fn draft(&self, parent: &Head, state: &State, view: View, time: Time) -> Draft {
-        todo!()
+        let execution = Execution::begin(self, parent, state, view, time.max(parent.time));
+        Draft::new(execution.expect("a leader builds only on a head that can be extended"))
     }
 
     /// Executes a proposed block, checking every entry and that it ends in exactly its head.
     pub fn check(&self, parent: &Head, state: &State, block: &Block) -> Result<Executed, Error> {
-        todo!()
+        self.execute(parent, state, block, Self::admit)
     }
 
     /// As [`Self::check`], without the users' signatures: for a block that is certified, or from our own log.
     pub fn replay(&self, parent: &Head, state: &State, block: &Block) -> Result<Executed, Error> {
-        todo!()
-    }
-}
-
-impl Draft {
-    /// Admits and executes an entry. An `Invalid` one, as one that has an outcome already, changes nothing.
-    pub fn push(&mut self, entry: Entry) -> Result<Outcome, Error> {
-        todo!()
+        self.execute(parent, state, block, Self::readmit)
     }
 
-    /// Whether nothing more may be pushed: the batch is at a limit, or its last entry ended the epoch.
-    pub fn is_closed(&self) -> bool {
-        todo!()
-    }
-
-    pub fn finish(self) -> Result<(Block, Executed), MissingNode> {
-        todo!()
+    fn execute(
+        &self,
+        parent: &Head,
+        state: &State,
+        Block { head, batch }: &Block,
+        admit: impl Fn(&Self, &Entry, Time) -> Result<RequestKey, Invalid>,
+    ) -> Result<Executed, Error> {
+        let mut execution = Execution::begin(self, parent, state, batch.view, head.time)?;
+        for entry in &batch.entries {
+            execution.apply(admit(self, entry, head.time)?, entry)?;
+        }
+        let executed = execution.finish(batch)?;
+        if executed.head != *head {
+            return Err(Invalid::Malformed("a batch does not end in its head").into());
+        }
+        Ok(executed)
     }
 }

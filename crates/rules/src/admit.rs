@@ -1,0 +1,61 @@
+//! What makes an entry valid, whatever the state.
+
+use keel_proof::limits::{ENTRY_BYTES, INLINE_BYTES, REQUEST_LIFETIME};
+use keel_proof::{Entry, Invalid, Op, RequestKey, Time};
+
+use crate::{Rules, import};
+
+impl Rules {
+    /// Checks all that can be checked without the state: signature, shape, size, range, lifetime, receipts.
+    pub fn admit(&self, entry: &Entry, time: Time) -> Result<RequestKey, Invalid> {
+        self.check_bounds(entry, time)?;
+        let key = self.verifier.request(self.committee.cluster, &entry.signed)?;
+        self.check_receipts(entry, time)?;
+        if let Op::Import(fact) = &entry.signed.request.op {
+            import::verify(self, fact)?;
+        }
+        Ok(key.into_inner())
+    }
+
+    /// For an entry whose signatures a quorum, or this server, has checked before.
+    pub(crate) fn readmit(&self, entry: &Entry, time: Time) -> Result<RequestKey, Invalid> {
+        self.check_bounds(entry, time)?;
+        entry.signed.request.check_shape()?;
+        Ok(entry.signed.request.request_key())
+    }
+
+    fn check_bounds(&self, entry: &Entry, time: Time) -> Result<(), Invalid> {
+        let request = &entry.signed.request;
+        if !self.committee.range.contains(&request.key) {
+            Err(Invalid::Range)
+        } else if request.expires < time {
+            // Its outcome may have been forgotten, so it could apply twice.
+            Err(Invalid::Expired)
+        } else if request.expires > time + REQUEST_LIFETIME {
+            Err(Invalid::Malformed("a request expires too far in the future; check this machine's clock"))
+        } else if encoded_size(entry) > ENTRY_BYTES {
+            Err(Invalid::Malformed("a request may have at most 64 KiB, content aside"))
+        } else {
+            Ok(())
+        }
+    }
+
+    /// Content that does not ride in the batch must be safe on 2f+1 members already.
+    fn check_receipts(&self, Entry { signed, receipts }: &Entry, time: Time) -> Result<(), Invalid> {
+        match signed.request.op {
+            Op::Save { content, .. } if content.size > INLINE_BYTES => {
+                content.check_shape()?;
+                self.committee.check_signers(receipts.iter().map(|receipt| receipt.server))?;
+                let project = signed.request.key.project;
+                let check = |receipt| self.verifier.receipt(&self.committee, project, content, time, receipt);
+                receipts.iter().try_for_each(check)
+            }
+            _ if receipts.is_empty() => Ok(()),
+            _ => Err(Invalid::Malformed("only large content has receipts")),
+        }
+    }
+}
+
+pub(crate) fn encoded_size(entry: &Entry) -> usize {
+    borsh::object_length(entry).unwrap_or(usize::MAX)
+}

@@ -1,0 +1,159 @@
+//! One batch being executed. The leader, the members and the secondaries all run this code.
+//!
+//! - A head follows its parent in height and in time. Only the next epoch extends a handover.
+//! - A request applies at most once: its outcome is kept until well past its expiry, and a request that
+//!   has one is invalid.
+//! - A refusal changes nothing but the outcomes, so an operation checks everything before it writes.
+
+use keel_proof::limits::{BATCH_BYTES, BATCH_ENTRIES, ENTRY_BYTES, INLINE_BYTES, OUTCOME_RETENTION};
+use keel_proof::map::MissingNode;
+use keel_proof::state::{Changes, State};
+use keel_proof::{Batch, Committee, Entry, Head, Invalid, Op, Outcome, ProjectId, Refusal, Request};
+use keel_proof::{RequestId, RequestKey, Right, Time, View};
+
+use crate::admit::encoded_size;
+use crate::{Error, Executed, Rules};
+
+/// Outcomes are forgotten this often, in microseconds, so that most batches hash nothing for it.
+const FORGET_EVERY: u64 = 1_000_000;
+
+pub(crate) struct Execution {
+    pub(crate) rules: Rules,
+    pub(crate) view: View,
+    pub(crate) time: Time,
+    pub(crate) state: Changes,
+    pub(crate) successors: Vec<Committee>,
+    parent: Head,
+    outcomes: Vec<(RequestKey, Outcome)>,
+    bytes: usize,
+}
+
+/// Why an operation stopped short.
+pub(crate) enum Stop {
+    Refused(Refusal),
+    Missing(MissingNode),
+}
+
+pub(crate) type Step<T = ()> = Result<T, Stop>;
+
+impl From<Refusal> for Stop {
+    fn from(refusal: Refusal) -> Self {
+        Self::Refused(refusal)
+    }
+}
+
+impl From<MissingNode> for Stop {
+    fn from(node: MissingNode) -> Self {
+        Self::Missing(node)
+    }
+}
+
+pub(crate) fn require(holds: bool, otherwise: Refusal) -> Step {
+    if holds { Ok(()) } else { Err(otherwise.into()) }
+}
+
+impl Execution {
+    pub(crate) fn begin(
+        rules: &Rules,
+        parent: &Head,
+        state: &State,
+        view: View,
+        time: Time,
+    ) -> Result<Self, Invalid> {
+        assert_eq!(parent.root, state.root(), "the state is not the parent's");
+        let (expected, found) = (rules.committee.epoch, parent.epoch);
+        match parent.handover {
+            Some(_) if found == expected => return Err(Invalid::Malformed("nothing extends a handover")),
+            Some(_) if found.next() == expected => {}
+            None if found == expected => {}
+            _ => return Err(Invalid::Epoch { expected, found }),
+        }
+        if time < parent.time {
+            return Err(Invalid::Malformed("a head is stamped before its parent"));
+        }
+        Ok(Self {
+            rules: rules.clone(),
+            view,
+            time,
+            state: state.change(),
+            successors: Vec::new(),
+            parent: parent.clone(),
+            outcomes: Vec::new(),
+            bytes: 0,
+        })
+    }
+
+    /// A batch closes once the largest entry would not fit, so a leader never has to put one back.
+    pub(crate) fn is_closed(&self) -> bool {
+        !self.successors.is_empty()
+            || self.outcomes.len() >= BATCH_ENTRIES
+            || self.bytes + ENTRY_BYTES + INLINE_BYTES as usize > BATCH_BYTES
+    }
+
+    /// Executes an admitted entry. An invalid one changes nothing.
+    pub(crate) fn apply(&mut self, key: RequestKey, entry: &Entry) -> Result<Outcome, Error> {
+        if self.is_closed() {
+            return Err(Invalid::Malformed("a batch goes on past a limit or a handover").into());
+        }
+        if self.state.outcome(&key)?.is_some() {
+            return Err(Invalid::Malformed("a request has an outcome already").into());
+        }
+        let request = &entry.signed.request;
+        let outcome = match self.operate(key.id, request) {
+            Ok(outcome) => outcome,
+            Err(Stop::Refused(refusal)) => Outcome::Refused(refusal),
+            Err(Stop::Missing(node)) => return Err(node.into()),
+        };
+        self.state.set_outcome(&key, outcome)?;
+        self.outcomes.push((key, outcome));
+        self.bytes +=
+            encoded_size(entry) + request.inline_content().map_or(0, |content| content.size as usize);
+        Ok(outcome)
+    }
+
+    fn operate(&mut self, id: RequestId, request: &Request) -> Step<Outcome> {
+        match &request.op {
+            Op::Save { condition, content, metadata } => {
+                self.authorize_write(request)?;
+                return self.write(id, request, *condition, Some(*content), metadata.clone());
+            }
+            Op::Delete { condition } => {
+                self.authorize_write(request)?;
+                return self.write(id, request, *condition, None, Default::default());
+            }
+            Op::Share { grants } => self.share(request, grants)?,
+            Op::Import(fact) => self.import(request, fact)?,
+            Op::Order(order) => self.obey(id, request, order)?,
+            Op::Rekey { epoch, voting } => self.rekey(request, *epoch, *voting)?,
+        }
+        Ok(Outcome::Saved(Default::default()))
+    }
+
+    fn authorize_write(&self, request: &Request) -> Step {
+        if request.key.project == ProjectId::CATALOG {
+            self.authorize_in_catalog(request)
+        } else {
+            self.authorize(request, Right::Write)
+        }
+    }
+
+    pub(crate) fn finish(mut self, batch: &Batch) -> Result<Executed, MissingNode> {
+        if self.time.0 / FORGET_EVERY != self.parent.time.0 / FORGET_EVERY {
+            self.state.forget_outcomes(self.time - OUTCOME_RETENTION)?;
+        }
+        let (state, committee) = (self.state.finish()?, &self.rules.committee);
+        let head = Head {
+            cluster: committee.cluster,
+            ring: committee.ring,
+            range: committee.range.clone(),
+            epoch: committee.epoch,
+            height: self.parent.height.next(),
+            parent: self.parent.hash(),
+            time: self.time,
+            batch: batch.hash(),
+            root: state.root(),
+            handover: (!self.successors.is_empty()).then(|| Head::digest_of_successors(&self.successors)),
+        };
+        Ok(Executed { head, state, outcomes: self.outcomes, successors: self.successors })
+    }
+}

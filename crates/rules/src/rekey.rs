@@ -1,0 +1,52 @@
+//! A member that lost its vote log ends the epoch, to come back under a new voting key.
+//!
+//! Each time doubles that server's wait for the next, or a liar would force epochs at will.
+
+use std::time::Duration;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use keel_proof::state::Note;
+use keel_proof::{Committee, Epoch, PublicKey, Refusal, Request, Time};
+
+use crate::execution::{Execution, Step, require};
+
+const FIRST_WAIT: Duration = Duration::from_secs(2);
+/// Caps the wait at 512 s.
+const DOUBLINGS: u32 = 8;
+/// Each quiet spell of this length takes back one doubling. It outlasts the longest wait, so a server that
+/// asks as often as it may earns nothing back.
+const FORGIVEN_AFTER: Duration = Duration::from_secs(20 * 60);
+
+#[derive(BorshSerialize, BorshDeserialize)]
+struct Backoff {
+    last: Time,
+    doublings: u32,
+}
+
+impl Backoff {
+    /// What follows a new key at `now`, unless it is too soon.
+    fn after(previous: Option<Self>, now: Time) -> Option<Self> {
+        let Some(Self { last, doublings }) = previous else { return Some(Self { last: now, doublings: 0 }) };
+        let quiet = now.since(last);
+        let forgiven = u32::try_from(quiet.as_secs() / FORGIVEN_AFTER.as_secs()).unwrap_or(u32::MAX);
+        let next = Self { last: now, doublings: (doublings + 1).saturating_sub(forgiven).min(DOUBLINGS) };
+        (quiet >= FIRST_WAIT * (1 << doublings)).then_some(next)
+    }
+}
+
+impl Execution {
+    pub(crate) fn rekey(&mut self, request: &Request, epoch: Epoch, voting: PublicKey) -> Step {
+        let current = &*self.rules.committee;
+        require(epoch == current.epoch, Refusal::Outdated)?;
+        let seat = current.members.iter().position(|member| member.identity == request.author);
+        let seat = seat.ok_or(Refusal::Denied)?;
+        let mut next = Committee { epoch: epoch.next(), first_view: self.view, ..current.clone() };
+        next.members[seat].voting = voting;
+        require(next.members != current.members && next.check_shape().is_ok(), Refusal::Invalid)?;
+        let note = Note::Rekeys(current.members[seat].server);
+        let backoff = Backoff::after(self.state.note(note)?, self.time).ok_or(Refusal::Outdated)?;
+        self.state.set_note(note, &backoff)?;
+        self.successors.push(next);
+        Ok(())
+    }
+}

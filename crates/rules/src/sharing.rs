@@ -1,0 +1,51 @@
+//! Who may do what in a project. A project exists in a ring once it has an owner, and always keeps one.
+
+use std::collections::BTreeMap;
+
+use keel_proof::state::Note;
+use keel_proof::{ProjectId, PublicKey, Refusal, Request, Right};
+
+use crate::execution::{Execution, Step, require};
+
+impl Execution {
+    pub(crate) fn authorize(&self, request: &Request, needed: Right) -> Step {
+        let project = request.key.project;
+        if self.state.grant(project, &request.author)? >= Some(needed) {
+            return require(!self.state.is_revoked(&request.author)?, Refusal::Denied);
+        }
+        let exists = project == ProjectId::CATALOG || self.owners(project)? > 0;
+        Err(if exists { Refusal::Denied } else { Refusal::NoProject }.into())
+    }
+
+    /// Where a user is named twice, the last grant counts.
+    pub(crate) fn share(&mut self, request: &Request, grants: &[(PublicKey, Option<Right>)]) -> Step {
+        self.authorize(request, Right::Own)?;
+        self.set_grants(request.key.project, &grants.iter().copied().collect())
+    }
+
+    /// Does nothing to a project that is here already, so an old fact cannot bring back its first owner.
+    pub(crate) fn create_project(&mut self, project: ProjectId, owner: PublicKey) -> Step {
+        if self.owners(project)? > 0 {
+            return Ok(());
+        }
+        self.set_grants(project, &BTreeMap::from([(owner, Some(Right::Own))]))
+    }
+
+    fn set_grants(&mut self, project: ProjectId, grants: &BTreeMap<PublicKey, Option<Right>>) -> Step {
+        let mut owners = self.owners(project)?;
+        for (user, right) in grants {
+            require(right.is_none() || !user.is_weak(), Refusal::Invalid)?;
+            owners += u64::from(*right == Some(Right::Own));
+            owners -= u64::from(self.state.grant(project, user)? == Some(Right::Own));
+        }
+        require(owners > 0, Refusal::Invalid)?;
+        for (user, right) in grants {
+            self.state.set_grant(project, user, *right)?;
+        }
+        Ok(self.state.set_note(Note::Owners(project), &owners)?)
+    }
+
+    fn owners(&self, project: ProjectId) -> Step<u64> {
+        Ok(self.state.note(Note::Owners(project))?.unwrap_or(0))
+    }
+}
