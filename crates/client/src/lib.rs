@@ -1,10 +1,40 @@
 //! Saves and reads files in Keel, and verifies every answer.
+//!
+//! A [`Client`] holds connections and what it has learnt about servers. Any number of [`User`]s share
+//! it, each with their own key and their own memory of what they have seen. Whatever a user is handed
+//! is [`Certified`]: it was proved against a head that 2f+1 members of the file's ring signed.
+//!
+//! ```no_run
+//! use keel_client::{Pick, Profile, Recency, WHOLE};
+//! use keel_proof::{Condition, Key};
+//!
+//! # async fn example() -> Result<(), keel_client::Error> {
+//! let profile = Profile::open(Profile::usual_place()?)?;
+//! let user = profile.connect()?;
+//! let key = Key::new(user.client().project("demo").await?.id, "notes.txt");
+//!
+//! let version = user.save(&key, "hello".into(), Condition::Always).await?.saved()?;
+//! let file = user.read(&key, Pick::Version(version), WHOLE, Recency::Fresh).await?;
+//! assert_eq!(file.bytes, "hello");
+//!
+//! // So that the next program never reads anything older.
+//! profile.remember(&user)?;
+//! # Ok(()) }
+//! ```
+//!
+//! [`core`] makes every decision, without IO. The driver runs it over the network, and the handles
+//! put its operations in everyday terms.
 
 pub mod core;
 
 mod certified;
+mod driver;
 mod error;
+mod handle;
+mod profile;
 
 pub use crate::core::{Prepared, Recency};
 pub use certified::Certified;
 pub use error::{Account, Class, Error, Trouble, Witness};
+pub use handle::{Client, File, Page, Pick, User, WHOLE};
+pub use profile::{HOME_VARIABLE, Profile};

@@ -13,6 +13,8 @@ const LABEL: &str = "record";
 /// The records under this prefix are those that amend a [`crate::Directory`].
 pub const LAYOUT: &str = "layout/";
 
+pub const USERS: &str = "users/";
+
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Record {
     Administrators(Administrators),
@@ -109,7 +111,7 @@ pub fn ring_key(ring: RingId) -> Key {
 }
 
 pub fn user_key(user: &PublicKey) -> Key {
-    key(format!("users/{user}"))
+    key(format!("{USERS}{user}"))
 }
 
 pub fn project_key(name: &str) -> Key {

@@ -1,0 +1,202 @@
+//! Runs the core over the network. It decides nothing.
+//!
+//! The core has no task of its own: a caller, a link or the alarm takes the lock, gives it one input,
+//! and carries out what it asks after letting go. So an answer crosses no thread on its way in.
+
+use std::collections::{BTreeSet, HashMap};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
+use std::time::Duration;
+
+use keel_machine::{Instant, Now};
+use keel_net::{Dialled, Endpoint, LinkError, LinkEvent};
+use keel_proof::ServerId;
+use keel_wire::{Lane, Message, Tag};
+use tokio::runtime::Handle;
+use tokio::sync::{Notify, oneshot, watch};
+
+use crate::Error;
+use crate::core::{Core, Done, Knowledge, Operation, Output, Session};
+
+pub(crate) struct Driver {
+    state: Mutex<State>,
+    links: Mutex<HashMap<(ServerId, Lane), Arc<Dialled>>>,
+    /// The servers that have been dialled to some end, good or bad.
+    settled: watch::Sender<BTreeSet<ServerId>>,
+    endpoint: Endpoint,
+    runtime: Handle,
+    born: std::time::Instant,
+    alarm: Arc<Notify>,
+    layout_outdated: Arc<Notify>,
+}
+
+struct State {
+    core: Core,
+    waiters: HashMap<Tag, oneshot::Sender<Result<Done, Error>>>,
+    /// When the alarm will next poll the core unprompted.
+    alarm: Option<Instant>,
+}
+
+/// Cancels an operation whose caller stopped waiting.
+struct Abandon<'a>(&'a Driver, Tag);
+
+impl Driver {
+    pub fn spawn(core: Core, endpoint: Endpoint, layout_outdated: Arc<Notify>) -> Arc<Self> {
+        let driver = Arc::new(Self {
+            state: Mutex::new(State { core, waiters: HashMap::new(), alarm: None }),
+            links: Mutex::default(),
+            settled: watch::Sender::default(),
+            endpoint,
+            runtime: Handle::current(),
+            born: std::time::Instant::now(),
+            alarm: Arc::default(),
+            layout_outdated,
+        });
+        tokio::spawn(keep_time(Arc::downgrade(&driver), Arc::clone(&driver.alarm)));
+        driver
+    }
+
+    pub fn endpoint(&self) -> &Endpoint {
+        &self.endpoint
+    }
+
+    pub fn knowledge<T>(&self, with: impl FnOnce(&mut Knowledge) -> T) -> T {
+        with(lock(&self.state).core.knowledge())
+    }
+
+    pub async fn run(
+        self: &Arc<Self>,
+        session: &Session,
+        operation: Operation,
+        patience: Duration,
+    ) -> Result<Done, Error> {
+        let (sender, receiver) = oneshot::channel();
+        let tag = self.step(|state, now, out| {
+            let tag = state.core.start(now, session, operation, patience, out);
+            state.waiters.insert(tag, sender);
+            tag
+        });
+        let abandon = Abandon(self, tag);
+        let result = receiver.await.expect("the core finishes whatever it starts");
+        std::mem::forget(abandon);
+        result
+    }
+
+    /// Dials these servers now, and waits until each has answered or failed once.
+    pub async fn warm(self: &Arc<Self>, servers: &BTreeSet<ServerId>) {
+        let mut dialled = BTreeSet::new();
+        for &server in servers {
+            if let Some(link) = self.link(server, Lane::Batches) {
+                link.warm();
+                dialled.insert(server);
+            }
+        }
+        let _ = self.settled.subscribe().wait_for(|settled| dialled.is_subset(settled)).await;
+    }
+
+    fn step<T>(self: &Arc<Self>, input: impl FnOnce(&mut State, Now, &mut Vec<Output>) -> T) -> T {
+        let mut out = Vec::new();
+        let mut state = lock(&self.state);
+        let now = Now { instant: Instant(self.born.elapsed()), time: keel_net::now() };
+        let value = input(&mut state, now, &mut out);
+        let deadline = state.core.deadline();
+        if deadline.is_some_and(|deadline| state.alarm.is_none_or(|alarm| deadline < alarm)) {
+            state.alarm = deadline;
+            self.alarm.notify_one();
+        }
+        drop(state);
+        out.into_iter().for_each(|output| self.carry_out(output));
+        value
+    }
+
+    fn carry_out(self: &Arc<Self>, output: Output) {
+        match output {
+            Output::Send(server, message) => {
+                if let Some(link) = self.link(server, message.lane()) {
+                    link.send(&message);
+                }
+            }
+            Output::Finished(tag, result) => {
+                let waiter = lock(&self.state).waiters.remove(&tag);
+                if let Some(waiter) = waiter {
+                    let _ = waiter.send(result);
+                }
+            }
+            Output::LayoutOutdated => self.layout_outdated.notify_one(),
+        }
+    }
+
+    /// `None` for a server that the directory lacks.
+    fn link(self: &Arc<Self>, id: ServerId, lane: Lane) -> Option<Arc<Dialled>> {
+        let mut links = lock(&self.links);
+        if let Some(link) = links.get(&(id, lane)) {
+            return Some(Arc::clone(link));
+        }
+        let directory = self.knowledge(|knowledge| Arc::clone(knowledge.directory()));
+        let (driver, _runtime) = (Arc::downgrade(self), self.runtime.enter());
+        let link = self.endpoint.link(directory.servers.get(&id)?, lane, move |event| {
+            if let Some(driver) = driver.upgrade() {
+                driver.hear(id, lane, event);
+            }
+        });
+        Some(Arc::clone(links.entry((id, lane)).or_insert(Arc::new(link))))
+    }
+
+    /// Closes the links to a server whose address or key has changed.
+    pub fn hang_up(self: &Arc<Self>, server: ServerId) {
+        lock(&self.links).retain(|(id, _), _| *id != server);
+        self.step(|state, now, out| state.core.link(now, server, true, out));
+    }
+
+    fn hear(self: &Arc<Self>, server: ServerId, lane: Lane, event: LinkEvent) {
+        let up = match event {
+            LinkEvent::Message(Message::Reply(tag, reply)) => {
+                return self.step(|state, now, out| state.core.receive(now, server, tag, reply, out));
+            }
+            LinkEvent::Message(_) | LinkEvent::Down(LinkError::Idle) => return,
+            LinkEvent::Up => true,
+            LinkEvent::Down(_) => false,
+        };
+        self.step(|state, now, out| state.core.link(now, server, up, out));
+        self.settled.send_if_modified(|settled| settled.insert(server));
+        // The core sends nothing to a server that is down, so only redialling can bring it back.
+        if let Some(link) = self.link(server, lane).filter(|_| !up) {
+            link.warm();
+        }
+    }
+}
+
+async fn keep_time(driver: Weak<Driver>, alarm: Arc<Notify>) {
+    while let Some(strong) = driver.upgrade() {
+        let next = strong.step(|state, now, out| {
+            state.core.poll(now, out);
+            state.alarm = state.core.deadline();
+            state.alarm
+        });
+        let next = next.map(|Instant(since)| strong.born + since);
+        drop(strong);
+        match next {
+            Some(next) => drop(tokio::time::timeout_at(next.into(), alarm.notified()).await),
+            None => alarm.notified().await,
+        }
+    }
+}
+
+pub(crate) fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
+}
+
+impl Drop for Driver {
+    /// Wakes the background tasks, which then find the client gone.
+    fn drop(&mut self) {
+        self.alarm.notify_one();
+        self.layout_outdated.notify_one();
+    }
+}
+
+impl Drop for Abandon<'_> {
+    fn drop(&mut self) {
+        let mut state = lock(&self.0.state);
+        state.core.cancel(self.1);
+        state.waiters.remove(&self.1);
+    }
+}

@@ -1,0 +1,180 @@
+//! Projects, users and the layout, from the catalog. What was read is kept, so that existing projects
+//! work while the catalog has no quorum.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use keel_proof::catalog::{self, Fact, Project, Record};
+use keel_proof::limits::PAGE_ITEMS;
+use keel_proof::{Answer, Condition, Epoch, Hash, Invalid, Key, Listed, Op, Outcome, ProjectId, RingId};
+use keel_proof::{SiteId, Version, VersionNumber};
+
+use super::{Client, Pick, User};
+use crate::driver::lock;
+use crate::{Certified, Error, Recency};
+
+const ANY_AGE: Recency = Recency::Within(Duration::MAX);
+
+/// Verified records by path, each with its version.
+#[derive(Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Records(BTreeMap<String, (VersionNumber, Record)>);
+
+impl Records {
+    /// Keeps the newer of each.
+    pub fn merge(&mut self, other: Self) {
+        for (path, (number, record)) in other.0 {
+            if self.0.get(&path).is_none_or(|(known, _)| *known < number) {
+                self.0.insert(path, (number, record));
+            }
+        }
+    }
+
+    fn of<'a>(versions: impl IntoIterator<Item = &'a Version>) -> Self {
+        let entry = |version: &Version| {
+            let record = Record::from_metadata(&version.metadata)?;
+            Some((record.key().path, (version.number, record)))
+        };
+        Self(versions.into_iter().filter_map(entry).collect())
+    }
+
+    fn all(&self) -> impl Iterator<Item = &Record> {
+        self.0.values().map(|(_, record)| record)
+    }
+
+    fn project(&self, name: &str) -> Option<Project> {
+        match self.0.get(&catalog::project_key(name).path)? {
+            (_, Record::Project(project)) => Some(project.clone()),
+            _ => None,
+        }
+    }
+}
+
+impl Client {
+    /// Any copy of the catalog can show that a project exists. Only a fresh one can show that it does not.
+    pub async fn project(&self, name: &str) -> Result<Project, Error> {
+        for recency in [ANY_AGE, Recency::Fresh] {
+            if lock(&self.0.records).project(name).is_none() {
+                let found = self.visitor().stat(&catalog::project_key(name), Pick::Latest, recency).await?;
+                self.learn(Records::of(&found.value));
+            }
+        }
+        let missing =
+            || Error::NotFound(format!("there is no project named {name:?}; see `keel project ls`"));
+        lock(&self.0.records).project(name).ok_or_else(missing)
+    }
+
+    pub async fn projects(&self, recency: Recency) -> Result<Vec<Project>, Error> {
+        let records = self.records_under(catalog::project_key("").path, recency).await?;
+        let projects = records.all().filter_map(|record| match record {
+            Record::Project(project) => Some(project.clone()),
+            _ => None,
+        });
+        Ok(projects.collect())
+    }
+
+    /// Everyone whom the administrators have enrolled.
+    pub async fn users(&self, recency: Recency) -> Result<Vec<catalog::User>, Error> {
+        let records = self.records_under(catalog::USERS.into(), recency).await?;
+        let users = records.all().filter_map(|record| match record {
+            Record::User(user) => Some(user.clone()),
+            _ => None,
+        });
+        Ok(users.collect())
+    }
+
+    /// Reads which sites, servers and rings there are now. It is done for you when one is unknown.
+    pub async fn refresh_layout(&self) -> Result<(), Error> {
+        let mut records = Box::pin(self.records_under(catalog::LAYOUT.into(), Recency::Fresh)).await;
+        if records.is_err() {
+            records = Box::pin(self.records_under(catalog::LAYOUT.into(), ANY_AGE)).await;
+        }
+        records.map(|records| self.learn(records))
+    }
+
+    pub(crate) fn records(&self) -> Records {
+        lock(&self.0.records).clone()
+    }
+
+    pub(crate) fn learn(&self, news: Records) {
+        let amends = news.0.keys().any(|path| path.starts_with(catalog::LAYOUT));
+        let mut records = lock(&self.0.records);
+        records.merge(news);
+        if amends {
+            let old = self.directory();
+            let mut new = (*old).clone();
+            records.all().for_each(|record| new.amend(record.clone()));
+            let moved = old.servers.values().filter(|server| new.servers.get(&server.id) != Some(server));
+            let moved: Vec<_> = moved.map(|server| server.id).collect();
+            self.driver().knowledge(|knowledge| knowledge.amend(Arc::new(new)));
+            moved.into_iter().for_each(|server| self.driver().hang_up(server));
+        }
+    }
+
+    async fn records_under(&self, prefix: String, recency: Recency) -> Result<Records, Error> {
+        let (visitor, prefix) = (self.visitor(), Key::new(ProjectId::CATALOG, prefix));
+        let (mut records, mut from) = (Records::default(), Some(String::new()));
+        while let Some(start) = from {
+            let page = visitor.list(&prefix, &start, None, PAGE_ITEMS, recency).await?.value;
+            records.merge(Records::of(page.items.iter().filter_map(|item| match item {
+                Listed::File { version, .. } => Some(version),
+                Listed::Folder { .. } => None,
+            })));
+            from = page.next;
+        }
+        Ok(records)
+    }
+
+    fn visitor(&self) -> User {
+        User { client: self.clone(), session: self.0.visitor.clone(), patience: None }
+    }
+}
+
+impl User {
+    /// This user's enrolment, if the administrators have made one.
+    pub async fn enrolment(&self, recency: Recency) -> Result<Option<catalog::User>, Error> {
+        let found = self.stat(&catalog::user_key(&self.key()), Pick::Latest, recency).await?;
+        Ok(match found.as_ref().and_then(|version| Record::from_metadata(&version.metadata)) {
+            Some(Record::User(user)) => Some(user),
+            _ => None,
+        })
+    }
+
+    /// Claims the name in the catalog, and then founds the project in its ring. If it was cut short
+    /// between the two, calling it again finishes the job. A name that is taken is a conflict.
+    pub async fn create_project(&self, name: &str, home: SiteId, faults: u8) -> Result<Project, Error> {
+        let rings = self.client.directory().rings_for(home, faults);
+        let pick = usize::from(Hash::of_bytes(name.as_bytes()).0[0]).checked_rem(rings.len());
+        let none = Error::Invalid(Invalid::Malformed("no ring has that home and that number of faults"));
+        let id = ProjectId::new(rings[pick.ok_or(none)?], name, &self.key(), keel_net::now().0);
+        let record = Record::Project(Project { id, name: name.to_owned(), home, faults, owner: self.key() });
+
+        let key = record.key();
+        let claim = self.prepare_save(&key, Bytes::new(), Condition::Absent, record.to_metadata()).await?;
+        let claim = self.submit(&claim).await?;
+        if !matches!(claim.value, Outcome::Conflict { .. }) {
+            claim.saved()?;
+        }
+        // The claim raised our floor, so any age will do.
+        let found = self.stat(&key, Pick::Latest, ANY_AGE).await?;
+        self.client.learn(Records::of(&found.value));
+        let project = self.client.project(name).await?;
+        let import = self.prepare(Key::new(project.id, ""), Op::Import(Box::new(self.fact(key, found))))?;
+        match self.submit(&import).await?.saved() {
+            Ok(_) if project.owner == self.key() => Ok(project),
+            Err(error) if claim.saved().is_ok() => Err(error),
+            _ => claim.saved().map(|_| project),
+        }
+    }
+
+    fn fact(&self, key: Key, found: Certified<Option<Version>>) -> Fact {
+        let successions = self
+            .client
+            .driver()
+            .knowledge(|knowledge| knowledge.ring(RingId::CATALOG).lineage.since(Epoch(0)).to_vec());
+        let answer = Answer { successions, certificate: found.certificate.into_inner(), proof: found.proof };
+        Fact { path: key.path, answer }
+    }
+}

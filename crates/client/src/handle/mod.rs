@@ -1,0 +1,148 @@
+//! What programs hold: a [`Client`] for the connections, and a [`User`] for each person behind it.
+
+mod catalog;
+mod content;
+mod reads;
+mod updates;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::{Arc, Mutex, Weak};
+use std::time::Duration;
+
+use keel_net::Endpoint;
+use keel_proof::{Directory, Key, PublicKey, SecretKey, ServerId, SiteId, Verifier};
+use tokio::sync::Notify;
+
+use crate::Error;
+use crate::core::{Core, Done, Operation, Session};
+use crate::driver::Driver;
+pub(crate) use catalog::Records;
+pub use reads::{File, Page, Pick, WHOLE};
+
+/// Well within the time after which an idle link closes.
+const REWARM: Duration = Duration::from_secs(15);
+const LONGEST_WARMING: Duration = Duration::from_secs(3);
+
+/// Clones share everything. The connections close when the last clone and the last user are dropped.
+#[derive(Clone)]
+pub struct Client(Arc<Shared>);
+
+struct Shared {
+    driver: Arc<Driver>,
+    /// Reads the catalog, which is open to any key.
+    visitor: Session,
+    records: Mutex<Records>,
+    next_nonce: AtomicU64,
+    kept_warm: AtomicBool,
+}
+
+/// Clones are cheap, and are the same user: none of them reads anything older than another has seen.
+#[derive(Clone)]
+pub struct User {
+    client: Client,
+    session: Session,
+    patience: Option<Duration>,
+}
+
+impl Client {
+    /// Must be called within a tokio runtime. Clients that share a verifier check each signature once.
+    pub fn new(directory: Arc<Directory>, site: SiteId, verifier: Verifier) -> Self {
+        let link_key = keel_net::random_key();
+        let endpoint = Endpoint::client(directory.cluster, &link_key, site);
+        let visitor = Session::new(link_key.clone(), directory.cluster, &link_key.public());
+        let layout_outdated = Arc::new(Notify::new());
+        let core = Core::new(directory, site, verifier, keel_net::entropy());
+        let first_nonce = keel_net::entropy().0[..8].try_into().expect("a hash has eight bytes");
+        let shared = Arc::new(Shared {
+            driver: Driver::spawn(core, endpoint, Arc::clone(&layout_outdated)),
+            visitor,
+            records: Mutex::default(),
+            next_nonce: AtomicU64::new(u64::from_le_bytes(first_nonce)),
+            kept_warm: AtomicBool::new(false),
+        });
+        tokio::spawn(tend(Arc::downgrade(&shared), layout_outdated));
+        Self(shared)
+    }
+
+    pub fn user(&self, key: SecretKey) -> User {
+        let session = Session::new(key, self.directory().cluster, &self.endpoint().key());
+        User { client: self.clone(), session, patience: None }
+    }
+
+    /// Connects to the servers that saves and reads will need, and keeps those links open from now on.
+    pub async fn warm(&self) {
+        self.0.kept_warm.store(true, Ordering::Relaxed);
+        let servers: BTreeSet<ServerId> = self.driver().knowledge(|knowledge| {
+            let directory = Arc::clone(knowledge.directory());
+            directory.rings.keys().flat_map(|ring| knowledge.likely_servers(*ring)).collect()
+        });
+        let _ = tokio::time::timeout(LONGEST_WARMING, self.driver().warm(&servers)).await;
+    }
+
+    pub fn directory(&self) -> Arc<Directory> {
+        self.driver().knowledge(|knowledge| Arc::clone(knowledge.directory()))
+    }
+
+    pub fn site(&self) -> SiteId {
+        self.driver().knowledge(|knowledge| knowledge.site())
+    }
+
+    /// How many lies each server has been caught in.
+    pub fn lies(&self) -> BTreeMap<ServerId, u64> {
+        self.driver().knowledge(|knowledge| knowledge.lies())
+    }
+
+    /// Its meter counts the bytes sent and received.
+    pub fn endpoint(&self) -> &Endpoint {
+        self.driver().endpoint()
+    }
+
+    pub(crate) fn driver(&self) -> &Arc<Driver> {
+        &self.0.driver
+    }
+}
+
+/// Keeps links warm and the directory current, for as long as the client lives.
+async fn tend(shared: Weak<Shared>, layout_outdated: Arc<Notify>) {
+    loop {
+        let outdated = tokio::time::timeout(REWARM, layout_outdated.notified()).await.is_ok();
+        let Some(client) = shared.upgrade().map(Client) else { return };
+        if outdated {
+            // If it fails, the next answer that names the unknown server asks again.
+            let _ = client.refresh_layout().await;
+        }
+        if client.0.kept_warm.load(Ordering::Relaxed) {
+            client.warm().await;
+        }
+    }
+}
+
+impl User {
+    pub fn client(&self) -> &Client {
+        &self.client
+    }
+
+    pub fn key(&self) -> PublicKey {
+        self.session.user()
+    }
+
+    /// The same user, whose operations each give up after this long. The default is 30 s for an update
+    /// and 10 s for a read.
+    pub fn with_patience(&self, patience: Duration) -> Self {
+        Self { patience: Some(patience), ..self.clone() }
+    }
+
+    pub(crate) fn session(&self) -> &Session {
+        &self.session
+    }
+
+    /// Runs an operation of the core on this key's ring, looking the ring up first if it is new to us.
+    async fn run(&self, key: &Key, operation: Operation, usual_patience: Duration) -> Result<Done, Error> {
+        let driver = self.client.driver();
+        if driver.knowledge(|knowledge| knowledge.ring_of(key)).is_err() {
+            self.client.refresh_layout().await?;
+        }
+        driver.run(&self.session, operation, self.patience.unwrap_or(usual_patience)).await
+    }
+}

@@ -1,0 +1,133 @@
+//! Reading files, histories and listings. That something is absent is a certified answer like any other.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use bytes::Bytes;
+use keel_proof::{Found, Key, Listed, ProjectId, Query, Right, Version, VersionNumber};
+use keel_wire::tree::Span;
+
+use super::User;
+use crate::core::{Done, Operation, Reading};
+use crate::{Certified, Error, Recency};
+
+pub(super) const READ_PATIENCE: Duration = Duration::from_secs(10);
+
+/// The range that covers any file.
+pub const WHOLE: Range<u64> = 0..u64::MAX;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Pick {
+    Latest,
+    Version(VersionNumber),
+}
+
+#[derive(Clone, Debug)]
+pub struct File {
+    /// `None` if there never was one. A delete is a version without content.
+    pub version: Option<Version>,
+    /// As much of the range as exists.
+    pub bytes: Bytes,
+}
+
+/// A page may be short, or empty, and not the last.
+#[derive(Clone, Debug)]
+pub struct Page {
+    pub items: Vec<Listed>,
+    /// The `from` of the following page.
+    pub next: Option<String>,
+}
+
+impl Pick {
+    pub(super) fn query(self, key: &Key) -> Query {
+        match self {
+            Self::Latest => Query::Latest(key.clone()),
+            Self::Version(number) => Query::Version(key.clone(), number),
+        }
+    }
+}
+
+impl User {
+    /// Reads a range of a file into memory. A file of one chunk takes one round trip.
+    pub async fn read(
+        &self,
+        key: &Key,
+        pick: Pick,
+        range: Range<u64>,
+        recency: Recency,
+    ) -> Result<Certified<File>, Error> {
+        let span = Span { start: range.start, end: range.end };
+        let (reading, evidence) = self.ask(key, pick.query(key), Some(span), recency).await?;
+        let Found::Version(version) = reading.found else { unreachable!("a version was looked up") };
+        let bytes = match (reading.bytes, version.as_ref().and_then(|version| version.content)) {
+            (Some(bytes), _) => bytes.0,
+            (None, Some(content)) => self.fetch(key, content, range).await?,
+            (None, None) => Bytes::new(),
+        };
+        Ok(evidence.with(File { version, bytes }))
+    }
+
+    pub async fn stat(
+        &self,
+        key: &Key,
+        pick: Pick,
+        recency: Recency,
+    ) -> Result<Certified<Option<Version>>, Error> {
+        let (reading, evidence) = self.ask(key, pick.query(key), None, recency).await?;
+        let Found::Version(version) = reading.found else { unreachable!("a version was looked up") };
+        Ok(evidence.with(version))
+    }
+
+    /// Newest first, from the version below `before`. It may be short; it ends when empty, or at version 1.
+    pub async fn history(
+        &self,
+        key: &Key,
+        before: Option<VersionNumber>,
+        limit: u32,
+        recency: Recency,
+    ) -> Result<Certified<Vec<Version>>, Error> {
+        let query = Query::History { key: key.clone(), before, limit };
+        let (reading, evidence) = self.ask(key, query, None, recency).await?;
+        let Found::History(versions) = reading.found else { unreachable!("a history was looked up") };
+        Ok(evidence.with(versions))
+    }
+
+    /// The live files whose path starts with `prefix.path`, from the path `from` on. With a delimiter,
+    /// those that share the next part of their path appear as one folder.
+    pub async fn list(
+        &self,
+        prefix: &Key,
+        from: &str,
+        delimiter: Option<&str>,
+        limit: u32,
+        recency: Recency,
+    ) -> Result<Certified<Page>, Error> {
+        let delimiter = delimiter.map(str::to_owned);
+        let query = Query::List { prefix: prefix.clone(), from: from.to_owned(), delimiter, limit };
+        let (reading, evidence) = self.ask(prefix, query, None, recency).await?;
+        let Found::Page { items, next } = reading.found else { unreachable!("a page was looked up") };
+        Ok(evidence.with(Page { items, next }))
+    }
+
+    /// This user's own right in a project.
+    pub async fn right(&self, project: ProjectId, recency: Recency) -> Result<Option<Right>, Error> {
+        match self.ask(&Key::new(project, ""), Query::Right(project, self.key()), None, recency).await {
+            Ok((Reading { found: Found::Right(right), .. }, _)) => Ok(right),
+            Ok(_) => unreachable!("a right was looked up"),
+            Err(Error::Denied) => Ok(None),
+            Err(error) => Err(error),
+        }
+    }
+
+    pub(super) async fn ask(
+        &self,
+        key: &Key,
+        query: Query,
+        span: Option<Span>,
+        recency: Recency,
+    ) -> Result<(Reading, Certified<()>), Error> {
+        let done = self.run(key, Operation::Read { query, span, recency }, READ_PATIENCE).await?;
+        let Done::Read(reading) = done else { unreachable!("a read ends in a reading") };
+        Ok(reading.split())
+    }
+}

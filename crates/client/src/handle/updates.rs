@@ -1,0 +1,74 @@
+//! Changing files and projects.
+//!
+//! `Ok` is a certified outcome, which may be a conflict or a refusal. [`Error::Unknown`] means that the
+//! update may yet apply: submit the same [`Prepared`] again, or recall it.
+
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use bytes::Bytes;
+use keel_proof::{
+    Blob, Condition, Key, Metadata, Op, Order, Outcome, ProjectId, PublicKey, RequestKey, Right,
+};
+
+use super::User;
+use super::reads::READ_PATIENCE;
+use crate::core::{Done, Operation};
+use crate::{Certified, Error, Prepared};
+
+const UPDATE_PATIENCE: Duration = Duration::from_secs(30);
+
+impl User {
+    pub async fn save(
+        &self,
+        key: &Key,
+        bytes: Bytes,
+        condition: Condition,
+    ) -> Result<Certified<Outcome>, Error> {
+        self.submit(&self.prepare_save(key, bytes, condition, Metadata::new()).await?).await
+    }
+
+    pub async fn delete(&self, key: &Key, condition: Condition) -> Result<Certified<Outcome>, Error> {
+        self.submit(&self.prepare(key.clone(), Op::Delete { condition })?).await
+    }
+
+    /// Sets users' rights in a project that this user owns. `None` takes a right away.
+    pub async fn share(
+        &self,
+        project: ProjectId,
+        grants: Vec<(PublicKey, Option<Right>)>,
+    ) -> Result<Certified<Outcome>, Error> {
+        self.submit(&self.prepare(Key::new(project, ""), Op::Share { grants })?).await
+    }
+
+    /// Carries the administrators' order to the catalog.
+    pub async fn order(&self, order: Order) -> Result<Certified<Outcome>, Error> {
+        self.submit(&self.prepare(Key::new(ProjectId::CATALOG, ""), Op::Order(Box::new(order)))?).await
+    }
+
+    /// Signs an update that carries no content, and sends nothing.
+    pub fn prepare(&self, key: Key, op: Op) -> Result<Prepared, Error> {
+        self.sign(key, op, Blob::default())
+    }
+
+    /// May be called again for the same request, which then gets its first outcome.
+    pub async fn submit(&self, prepared: &Prepared) -> Result<Certified<Outcome>, Error> {
+        let operation = Operation::Update(prepared.clone());
+        self.run(&prepared.request().key, operation, UPDATE_PATIENCE).await.map(outcome)
+    }
+
+    /// What became of a request on this file. [`Error::Expired`] is proof that it never applies.
+    pub async fn recall(&self, key: &Key, request: RequestKey) -> Result<Certified<Outcome>, Error> {
+        self.run(key, Operation::Recall { key: key.clone(), request }, READ_PATIENCE).await.map(outcome)
+    }
+
+    pub(super) fn sign(&self, key: Key, op: Op, inline: Blob) -> Result<Prepared, Error> {
+        let nonce = self.client.0.next_nonce.fetch_add(1, Ordering::Relaxed);
+        self.session.prepare(keel_net::now(), nonce, key, op, inline)
+    }
+}
+
+fn outcome(done: Done) -> Certified<Outcome> {
+    let Done::Updated(outcome) = done else { unreachable!("an update ends in an outcome") };
+    outcome
+}
