@@ -6,16 +6,29 @@ use keel_proof::Role;
 
 #[derive(Clone, Debug)]
 pub struct Config {
-    /// Sets how much memory the store uses. Only a primary has a vote log.
+    /// Only a primary has a vote log.
     pub role: Role,
-    /// The most disk that evictable content may take.
+    /// The most that evictable content may take, on disk and in memory together.
     pub cache_bytes: u64,
+    /// For caches and write buffers: half for Merkle nodes, a quarter each for content and the index.
+    pub memory_bytes: u64,
+    /// How long a state can still be read after a checkpoint has replaced it.
+    pub node_grace: Duration,
     /// Makes every sync take this much longer, to try out a slower disk.
     pub sync_delay: Duration,
 }
 
 impl Config {
     pub fn new(role: Role) -> Self {
-        Self { role, cache_bytes: 4 << 30, sync_delay: Duration::ZERO }
+        let memory_bytes = match role {
+            Role::Primary => 384 << 20,
+            Role::Secondary => 96 << 20,
+        };
+        let node_grace = Duration::from_secs(120);
+        Self { role, cache_bytes: 4 << 30, memory_bytes, node_grace, sync_delay: Duration::ZERO }
+    }
+
+    pub(crate) fn hot_bytes(&self) -> u64 {
+        self.memory_bytes.min(self.cache_bytes) / 4
     }
 }

@@ -9,8 +9,8 @@ pub enum Error {
     Locked(PathBuf),
     #[error("{0} already holds a vote log: found a server only in a new folder")]
     Founded(PathBuf),
-    #[error("{folder} is in disk format {found}, and this version of Keel reads {known}: upgrade Keel")]
-    Format { folder: PathBuf, found: u32, known: u32 },
+    #[error("cannot use {folder}: {source}")]
+    Format { folder: PathBuf, source: io::Error },
     #[error("the disk under {0} is full: free some space and start the server again; nothing saved is lost")]
     Full(PathBuf),
     #[error("the disk under {folder} failed: {source}; check it before starting the server again")]
@@ -21,6 +21,7 @@ impl Error {
     pub(crate) fn at(folder: &Path, source: io::Error) -> Self {
         match source.kind() {
             io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded => Self::Full(folder.into()),
+            io::ErrorKind::Unsupported => Self::Format { folder: folder.into(), source },
             _ => Self::Disk { folder: folder.into(), source },
         }
     }

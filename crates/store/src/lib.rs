@@ -1,35 +1,99 @@
-//! A server's disk.
-#![allow(unused)]
+//! A server's disk: it carries out the writes, syncs and checkpoints of the machines, and serves their reads.
+//!
+//! ```text
+//! log/     votes and the voting key    all that was synced, or amnesia
+//! packs/   chunks kept for good        append-only, one open pack for each part
+//! index/   chunks' places, Merkle nodes, checkpoints; rebuilt from packs and peers if damaged
+//! cache/   evictable chunks            never synced, emptied at each start
+//! ```
+//!
+//! A write is made readable and queued on the caller's thread. The part's lane puts it on disk, and a
+//! background thread indexes it.
 
+pub mod log;
+
+mod background;
+mod checkpoint;
+mod chunks;
 mod config;
+mod device;
 mod error;
+mod index;
+mod lane;
+mod nodes;
+mod queue;
+mod syncer;
 
-use std::path::Path;
-use std::sync::Arc;
+use std::fs::{self, File, TryLockError};
+use std::panic::{self, AssertUnwindSafe};
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, mpsc};
+use std::{io, thread};
 
 use keel_machine::{Disk, Part, Recovered, Snapshot, Ticket, Write};
 use keel_proof::content::ChunkId;
 use keel_proof::map::NodeSource;
-use keel_proof::{Blob, Directory, RingId, Verifier};
+use keel_proof::{Blob, Directory, RingId, Role, Verifier};
 
+pub use checkpoint::Checkpoint;
 pub use config::Config;
 pub use error::Error;
 
+use checkpoint::Checkpointer;
+use chunks::{Cache, Hot, Kept};
+use device::Device;
+use index::Index;
+use lane::{Job, Lane};
+use log::{Folder, Log};
+use nodes::Nodes;
+use queue::Queue;
+
+/// A few seconds of a busy primary's log.
+const SEGMENT_BYTES: u64 = 8 << 20;
+
+/// Reported from the store's own threads, which must not be kept waiting.
 #[derive(Debug)]
 pub enum Completion {
     Synced(Part, Ticket),
     Checkpointed(Part, Ticket),
-    /// Nothing more will complete, and the server must stop.
+    /// The server must stop.
     Failed(Error),
 }
 
-pub struct Store;
+/// Dropping it finishes what is queued, and frees the folder. Killing the process instead is always safe.
+pub struct Store {
+    shared: Arc<Shared>,
+    hot: Hot,
+    queues: Vec<(Part, Arc<Queue<Job>>)>,
+    threads: Vec<thread::JoinHandle<()>>,
+    _lock: File,
+}
 
+/// What the store's threads have in common.
+struct Shared {
+    folder: PathBuf,
+    device: Device,
+    index: Index,
+    kept: Arc<Kept>,
+    cache: Cache,
+    nodes: Arc<Nodes>,
+    report: Box<dyn Fn(Completion) + Send + Sync>,
+}
+
+/// Makes a new primary's folder, with one record in its vote log.
 pub fn found(folder: &Path, first_record: Blob) -> Result<(), Error> {
-    todo!()
+    let at = |error| Error::at(folder, error);
+    let _lock = lock(folder)?;
+    let (mut log, records) = open_log(folder, Device::default(), |_| true).map_err(at)?;
+    if !records.is_empty() {
+        return Err(Error::Founded(folder.into()));
+    }
+    log.append(first_record);
+    log.write().and_then(|()| log.sync()).map_err(at)
 }
 
 impl Store {
+    /// Locks the folder, makes it if need be, and recovers what it holds.
     pub fn open(
         folder: &Path,
         config: &Config,
@@ -37,25 +101,142 @@ impl Store {
         verifier: &Verifier,
         report: impl Fn(Completion) + Send + Sync + 'static,
     ) -> Result<(Self, Recovered), Error> {
-        todo!()
+        let at = |error| Error::at(folder, error);
+        let _lock = lock(folder)?;
+        let shared = Arc::new(Shared::open(folder, config, Box::new(report)).map_err(at)?);
+        let (index, nodes) = (shared.index.clone(), Arc::clone(&shared.nodes));
+        let (checkpointer, snapshots) =
+            Checkpointer::open(index, nodes, config.node_grace, directory, verifier);
+        let log = (config.role == Role::Primary)
+            .then(|| open_log(folder, shared.device, |id| shared.kept.read(id).is_some()));
+        let (log, records) = log.transpose().map_err(at)?.unzip();
+        let hot = chunks::hot(config.hot_bytes());
+        let mut store = Self { shared, hot, queues: Vec::new(), threads: Vec::new(), _lock };
+        store.start(checkpointer, log).map_err(at)?;
+        Ok((store, Recovered { snapshots, records: records.unwrap_or_default() }))
     }
 
-    pub fn write(&self, part: Part, write: Write) {}
-    pub fn sync(&self, part: Part, ticket: Ticket) {}
-    pub fn checkpoint(&self, part: Part, ticket: Ticket, snapshots: Vec<Snapshot>) {}
+    /// Returns at once, unless the part is tens of megabytes ahead of the disk.
+    pub fn write(&self, part: Part, write: Write) {
+        let queue = self.queue(part);
+        match &write {
+            Write::Chunk(id, bytes) => self.shared.kept.queue(*id, bytes.clone()),
+            Write::Cache(id, bytes) => {
+                self.hot.insert(*id, bytes.clone());
+                if queue.is_busy() {
+                    return;
+                }
+                self.shared.cache.queue(*id, bytes.clone());
+            }
+            Write::Nodes(ring, nodes) => self.shared.nodes.queue(*ring, nodes),
+            Write::Record(_) | Write::Mark | Write::Forget => {}
+        }
+        let weight = lane::weight(&write);
+        queue.push(Job::Write(write), weight, false);
+    }
+
+    pub fn sync(&self, part: Part, ticket: Ticket) {
+        self.queue(part).push(Job::Sync(ticket), 0, true);
+    }
+
+    pub fn checkpoint(&self, part: Part, ticket: Ticket, snapshots: Vec<Snapshot>) {
+        self.queue(part).push(Job::Checkpoint(ticket, snapshots), 0, true);
+    }
+
+    fn queue(&self, part: Part) -> &Queue<Job> {
+        &self.queues.iter().find(|(owner, _)| *owner == part).expect("a secondary has a tree only").1
+    }
+
+    fn start(&mut self, checkpointer: Checkpointer, mut log: Option<Log<Folder>>) -> io::Result<()> {
+        let parts: &[Part] =
+            if log.is_some() { &[Part::Ring, Part::Tree, Part::Depot] } else { &[Part::Tree] };
+        let (sender, chores) = mpsc::sync_channel(background::CHORES);
+        for &part in parts {
+            let lane = Lane::new(part, Arc::clone(&self.shared), sender.clone(), log.take())?;
+            let queue = Arc::new(Queue::new());
+            self.queues.push((part, Arc::clone(&queue)));
+            self.spawn(format!("store-{part:?}"), move |_| lane.run(&queue).inspect_err(|_| queue.close()))?;
+        }
+        self.spawn("store-index".into(), |shared| background::run(shared, checkpointer, chores))
+    }
+
+    fn spawn(
+        &mut self,
+        name: String,
+        work: impl FnOnce(&Shared) -> io::Result<()> + Send + 'static,
+    ) -> io::Result<()> {
+        let shared = Arc::clone(&self.shared);
+        self.threads.push(thread::Builder::new().name(name.to_lowercase()).spawn(move || {
+            let result = panic::catch_unwind(AssertUnwindSafe(|| work(&shared)));
+            if let Err(error) = result.unwrap_or_else(|_| Err(io::Error::other("a thread panicked"))) {
+                (shared.report)(Completion::Failed(Error::at(&shared.folder, error)));
+            }
+        })?);
+        Ok(())
+    }
+}
+
+impl Drop for Store {
+    fn drop(&mut self) {
+        self.queues.iter().for_each(|(_, queue)| queue.close());
+        self.threads.drain(..).for_each(|thread| drop(thread.join()));
+    }
 }
 
 impl Disk for Store {
     fn nodes(&self, ring: RingId) -> Arc<dyn NodeSource> {
-        todo!()
+        self.shared.nodes.source(ring)
     }
+
     fn chunk(&self, id: &ChunkId) -> Option<Blob> {
-        todo!()
+        self.hot.get(id).or_else(|| {
+            let bytes = self.shared.cache.read(id).or_else(|| self.shared.kept.read(id))?;
+            self.hot.insert(*id, bytes.clone());
+            Some(bytes)
+        })
     }
+
     fn keeps(&self, id: &ChunkId) -> bool {
-        todo!()
+        self.shared.kept.contains(id)
     }
+
     fn nearly_full(&self) -> bool {
-        todo!()
+        device::nearly_full(&self.shared.folder)
     }
+}
+
+impl Shared {
+    fn open(
+        folder: &Path,
+        config: &Config,
+        report: Box<dyn Fn(Completion) + Send + Sync>,
+    ) -> io::Result<Self> {
+        let device = Device { sync_delay: config.sync_delay };
+        // First, since it frees space.
+        let cache = Cache::open(folder.join("cache"), config.cache_bytes - config.hot_bytes())?;
+        let index = Index::open(folder.join("index"), device, config.memory_bytes / 4)?;
+        let kept = Arc::new(Kept::open(folder.join("packs"), device, index.clone())?);
+        let nodes = Arc::new(Nodes::new(index.clone(), config.memory_bytes / 2));
+        device.sync_folder(folder)?;
+        Ok(Self { folder: folder.into(), device, index, kept, cache, nodes, report })
+    }
+}
+
+fn lock(folder: &Path) -> Result<File, Error> {
+    let at = |error| Error::at(folder, error);
+    fs::create_dir_all(folder).and_then(|()| Device::default().sync_name(folder)).map_err(at)?;
+    let file = File::create(folder.join("lock")).map_err(at)?;
+    match file.try_lock() {
+        Ok(()) => Ok(file),
+        Err(TryLockError::WouldBlock) => Err(Error::Locked(folder.into())),
+        Err(TryLockError::Error(error)) => Err(at(error)),
+    }
+}
+
+fn open_log(
+    folder: &Path,
+    device: Device,
+    survived: impl Fn(&ChunkId) -> bool,
+) -> io::Result<(Log<Folder>, Vec<Blob>)> {
+    Log::open(Folder::open(folder.join("log"), device)?, SEGMENT_BYTES, survived)
 }

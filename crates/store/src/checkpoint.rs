@@ -1,0 +1,183 @@
+//! Each ring's latest certified state on disk, and the deletion of the nodes that it no longer has.
+//!
+//! A checkpoint's nodes go first, and the record that names its root last. Nodes that it makes obsolete
+//! stay for a while, since older states are still being read and copied.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::{Duration, Instant};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use keel_machine::Snapshot;
+use keel_proof::catalog::{LAYOUT, Record};
+use keel_proof::map::{MissingNode, Node, NodeSource};
+use keel_proof::state::State;
+use keel_proof::{Certificate, Directory, Epoch, Found, Hash, Height, Key, Listed, ProjectId, Query};
+use keel_proof::{RingId, Succession, Verifier};
+
+use crate::index::{Index, Table};
+use crate::nodes::Nodes;
+
+/// Obsolete nodes outlive this many later checkpoints of their ring, as well as the configured time.
+const GRACE_CHECKPOINTS: usize = 2;
+
+/// Two states are compared in memory. If they differ in more nodes than this, the old ones are left on disk.
+const COMPARED_NODES: usize = 200_000;
+
+/// What a disk keeps of a [`Snapshot`] besides its nodes. It is a claim like any other until verified.
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub struct Checkpoint {
+    successions: Vec<Succession>,
+    certificate: Certificate,
+}
+
+impl Checkpoint {
+    pub fn of(snapshot: &Snapshot) -> Self {
+        let successions = snapshot.lineage.since(Epoch(0)).to_vec();
+        Self { successions, certificate: snapshot.certificate.clone().into_inner() }
+    }
+
+    /// The snapshots of those checkpoints that verify and have their root node.
+    pub fn verify_all(
+        checkpoints: BTreeMap<RingId, Self>,
+        directory: &Directory,
+        verifier: &Verifier,
+        nodes: impl Fn(RingId) -> Arc<dyn NodeSource>,
+    ) -> Vec<Snapshot> {
+        let mut directory = directory.clone();
+        let mut snapshots = Vec::new();
+        for (ring, checkpoint) in checkpoints {
+            let Some(snapshot) = checkpoint.verify(ring, &directory, verifier, nodes(ring)) else {
+                tracing::warn!("the checkpoint of ring {ring} is damaged, and is dropped");
+                continue;
+            };
+            // The catalog comes first, and names the rings that are younger than the cluster.
+            if ring == RingId::CATALOG {
+                layout(&snapshot).into_iter().for_each(|record| directory.amend(record));
+            }
+            snapshots.push(snapshot);
+        }
+        snapshots
+    }
+
+    fn verify(
+        self,
+        ring: RingId,
+        directory: &Directory,
+        verifier: &Verifier,
+        nodes: Arc<dyn NodeSource>,
+    ) -> Option<Snapshot> {
+        let mut lineage = directory.lineage(ring)?;
+        lineage.extend(verifier, &self.successions).ok()?;
+        let committee = lineage.committee_at(self.certificate.head.epoch)?;
+        let certificate = verifier.certificate(committee, self.certificate).ok()?;
+        nodes.node(&certificate.head.root).ok()?;
+        Some(Snapshot { lineage, state: State::stored(certificate.head.root, nodes), certificate })
+    }
+}
+
+fn layout(catalog: &Snapshot) -> Vec<Record> {
+    let (mut records, mut page) = (Vec::new(), Some(String::new()));
+    while let Some(from) = page.take() {
+        let prefix = Key::new(ProjectId::CATALOG, LAYOUT);
+        let query = Query::List { prefix, from, delimiter: None, limit: u32::MAX };
+        if let Ok((Found::Page { items, next }, _)) =
+            catalog.state.prove(&catalog.certificate.head.range, &query)
+        {
+            page = next;
+            records.extend(items.iter().filter_map(|item| match item {
+                Listed::File { version, .. } => Record::from_metadata(&version.metadata),
+                Listed::Folder { .. } => None,
+            }));
+        }
+    }
+    records
+}
+
+pub struct Checkpointer {
+    index: Index,
+    nodes: Arc<Nodes>,
+    grace: Duration,
+    latest: BTreeMap<RingId, (Height, Hash)>,
+    /// The checkpoints whose obsolete nodes are still on disk, oldest first, and since when.
+    obsolete: BTreeMap<RingId, VecDeque<(Height, Instant)>>,
+}
+
+impl Checkpointer {
+    pub fn open(
+        index: Index,
+        nodes: Arc<Nodes>,
+        grace: Duration,
+        directory: &Directory,
+        verifier: &Verifier,
+    ) -> (Self, Vec<Snapshot>) {
+        let stored = index.all(Table::Checkpoints).collect();
+        let snapshots = Checkpoint::verify_all(stored, directory, verifier, |ring| nodes.source(ring));
+        let heads = snapshots.iter().map(|snapshot| &snapshot.certificate.head);
+        let latest: BTreeMap<_, _> = heads.map(|head| (head.ring, (head.height, head.root))).collect();
+        let mut lists: Vec<(RingId, Height)> =
+            index.all::<_, Vec<Hash>>(Table::Obsolete).map(|(key, _)| key).collect();
+        lists.sort_unstable();
+        let mut obsolete = BTreeMap::<_, VecDeque<_>>::new();
+        for (ring, height) in lists {
+            obsolete.entry(ring).or_default().push_back((height, Instant::now()));
+        }
+        (Self { index, nodes, grace, latest, obsolete }, snapshots)
+    }
+
+    /// Stores the snapshots durably. A crash keeps all of them or none.
+    pub fn store(&mut self, snapshots: &[Snapshot]) -> io::Result<()> {
+        let mut batch = self.index.batch();
+        for snapshot in snapshots {
+            let head = &snapshot.certificate.head;
+            let previous = self.latest.get(&head.ring).copied();
+            if previous.is_some_and(|(height, _)| height > head.height) {
+                continue;
+            }
+            self.nodes.flush(head.ring, &snapshot.state.map().unflushed())?;
+            batch.insert(Table::Checkpoints, &head.ring, &Checkpoint::of(snapshot));
+            self.latest.insert(head.ring, (head.height, head.root));
+            if let Some((_, old_root)) = previous.filter(|(_, root)| *root != head.root) {
+                let source = Rationed(self.nodes.source(head.ring), COMPARED_NODES.into());
+                let state = State::stored(head.root, Arc::new(source));
+                let hashes = state.map().obsolete_since(old_root).unwrap_or_default();
+                self.nodes.uncache(head.ring, &hashes);
+                batch.insert(Table::Obsolete, &(head.ring, head.height), &hashes);
+                self.obsolete.entry(head.ring).or_default().push_back((head.height, Instant::now()));
+            }
+        }
+        batch.commit()?;
+        self.index.sync()
+    }
+
+    /// Deletes the obsolete nodes whose grace has run out.
+    pub fn collect(&mut self) -> io::Result<()> {
+        for (ring, lists) in &mut self.obsolete {
+            // A ring whose checkpoint was dropped may pass through the states that had these nodes again.
+            let Some((latest, _)) = self.latest.get(ring) else { continue };
+            while lists.len() > GRACE_CHECKPOINTS
+                && let Some((height, _)) =
+                    lists.pop_front_if(|(height, since)| *height <= *latest && since.elapsed() >= self.grace)
+            {
+                let hashes: Vec<Hash> = self.index.get(Table::Obsolete, &(ring, height)).unwrap_or_default();
+                self.nodes.delete(*ring, &hashes)?;
+                let mut batch = self.index.batch();
+                batch.remove(Table::Obsolete, &(ring, height));
+                batch.commit()?;
+            }
+        }
+        Ok(())
+    }
+}
+
+/// A source that runs dry after so many nodes.
+struct Rationed(Arc<dyn NodeSource>, AtomicUsize);
+
+impl NodeSource for Rationed {
+    fn node(&self, hash: &Hash) -> Result<Arc<Node>, MissingNode> {
+        let left = self.1.try_update(Ordering::Relaxed, Ordering::Relaxed, |left| left.checked_sub(1));
+        left.map_err(|_| MissingNode(*hash)).and_then(|_| self.0.node(hash))
+    }
+}

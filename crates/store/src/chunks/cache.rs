@@ -1,0 +1,166 @@
+//! Content that may be evicted: a ring of packs that are never synced, and that a restart throws away.
+//!
+//! When the ring is full its oldest pack is deleted. The chunks in it that were read again get a second
+//! chance, at the newest end.
+
+use std::collections::{HashMap, VecDeque};
+use std::fs::{self, File};
+use std::hash::{BuildHasher, RandomState};
+use std::io;
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use keel_proof::Blob;
+use keel_proof::content::ChunkId;
+use parking_lot::Mutex;
+
+use super::pack::{Place, Writer};
+use crate::device;
+
+/// The share of the cache that is evicted at once is one in this many, up to a limit.
+const PACKS: u64 = 16;
+const PACK_BYTES: u64 = 1 << 30;
+
+/// Even an empty chunk is charged this much, which bounds the memory that finds them.
+const LEAST_CHARGE: u64 = 4096;
+
+pub struct Cache {
+    folder: PathBuf,
+    capacity: u64,
+    /// Chunks are found by a short hash of their id. Their labels settle collisions.
+    hasher: RandomState,
+    contents: Mutex<Contents>,
+    ring: Mutex<Ring>,
+}
+
+#[derive(Default)]
+struct Contents {
+    queued: HashMap<ChunkId, Blob>,
+    entries: HashMap<u64, Entry>,
+    readers: HashMap<u64, Arc<File>>,
+}
+
+#[derive(Clone, Copy)]
+struct Entry {
+    place: Place,
+    read: bool,
+}
+
+#[derive(Default)]
+struct Ring {
+    /// Oldest first. The writer appends to the last.
+    packs: VecDeque<Pack>,
+    writer: Option<Writer>,
+    created: u64,
+}
+
+struct Pack {
+    number: u64,
+    keys: Vec<u64>,
+    charge: u64,
+}
+
+impl Cache {
+    pub fn open(folder: PathBuf, capacity: u64) -> io::Result<Self> {
+        device::remove_folder(&folder)?;
+        fs::create_dir(&folder)?;
+        let (contents, ring) = Default::default();
+        Ok(Self { folder, capacity, hasher: RandomState::new(), contents, ring })
+    }
+
+    /// Makes a chunk readable until it is admitted.
+    pub fn queue(&self, id: ChunkId, bytes: Blob) {
+        self.contents.lock().queued.insert(id, bytes);
+    }
+
+    pub fn read(&self, id: &ChunkId) -> Option<Blob> {
+        let queued = self.contents.lock().queued.get(id).cloned();
+        queued.or_else(|| {
+            let (found, bytes) = self.read_entry(self.hasher.hash_one(id))?;
+            (found == *id).then_some(bytes)
+        })
+    }
+
+    /// Writes out queued chunks. A cache may fail to, and leaves the last of a disk to what must be kept.
+    pub fn admit(&self, chunks: &[(ChunkId, Blob)]) {
+        let ring = &mut *self.ring.lock();
+        if !device::nearly_full(&self.folder)
+            && let Err(error) = self.write(ring, chunks)
+        {
+            tracing::warn!("cannot write to the cache: {error}");
+            ring.writer = None;
+        }
+        let mut contents = self.contents.lock();
+        chunks.iter().for_each(|(id, _)| drop(contents.queued.remove(id)));
+    }
+
+    fn write(&self, ring: &mut Ring, chunks: &[(ChunkId, Blob)]) -> io::Result<()> {
+        for (id, bytes) in chunks {
+            if !self.contents.lock().entries.contains_key(&self.hasher.hash_one(id)) {
+                self.append(ring, id, bytes)?;
+            }
+            while ring.packs.iter().map(|pack| pack.charge).sum::<u64>() > self.capacity {
+                self.evict(ring)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn append(&self, ring: &mut Ring, id: &ChunkId, bytes: &[u8]) -> io::Result<()> {
+        let mut writer = match ring.writer.take() {
+            Some(writer) => writer,
+            None => self.create_pack(ring)?,
+        };
+        let place = writer.append(id, bytes)?;
+        writer.flush()?;
+        let key = self.hasher.hash_one(id);
+        self.contents.lock().entries.insert(key, Entry { place, read: false });
+        let pack = ring.packs.back_mut().expect("a writer has its pack");
+        pack.keys.push(key);
+        pack.charge += (place.end() - u64::from(place.offset)).max(LEAST_CHARGE);
+        ring.writer = (pack.charge < (self.capacity / PACKS).min(PACK_BYTES)).then_some(writer);
+        Ok(())
+    }
+
+    fn create_pack(&self, ring: &mut Ring) -> io::Result<Writer> {
+        ring.created += 1;
+        let number = ring.created;
+        let writer = Writer::create(&self.folder, number)?;
+        let reader = File::open(device::numbered(&self.folder, number))?;
+        self.contents.lock().readers.insert(number, Arc::new(reader));
+        ring.packs.push_back(Pack { number, keys: Vec::new(), charge: 0 });
+        Ok(writer)
+    }
+
+    fn evict(&self, ring: &mut Ring) -> io::Result<()> {
+        let Some(oldest) = ring.packs.pop_front() else { return Ok(()) };
+        ring.writer.take_if(|writer| writer.number == oldest.number);
+        let mut result = fs::remove_file(device::numbered(&self.folder, oldest.number));
+        for key in oldest.keys {
+            let entry = self.contents.lock().entries.get(&key).copied();
+            let Some(entry) = entry.filter(|entry| entry.place.pack == oldest.number) else { continue };
+            let survivor = entry.read.then(|| self.read_entry(key)).flatten();
+            self.contents.lock().entries.remove(&key);
+            if let Some((id, bytes)) = survivor {
+                result = result.and_then(|()| self.append(ring, &id, &bytes));
+            }
+        }
+        // Closing a deleted file is slow, so it happens outside the lock.
+        let _reader = self.contents.lock().readers.remove(&oldest.number);
+        result
+    }
+
+    fn read_entry(&self, key: u64) -> Option<(ChunkId, Blob)> {
+        let (place, pack) = {
+            let contents = &mut *self.contents.lock();
+            let entry = contents.entries.get_mut(&key)?;
+            entry.read = true;
+            (entry.place, Arc::clone(contents.readers.get(&entry.place.pack)?))
+        };
+        let found = place.read(&pack).ok().flatten();
+        if found.is_none() {
+            self.contents.lock().entries.remove(&key);
+        }
+        found
+    }
+}

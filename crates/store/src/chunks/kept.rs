@@ -1,0 +1,238 @@
+//! The chunks kept for good. Each is written once, to the pack of the part that asked.
+//!
+//! A chunk is queued, then placed in a pack, then synced, and only then indexed, in large batches and in
+//! the background. The index records how far it covers each pack, and a restart scans the rest.
+
+use std::collections::{BTreeMap, HashMap};
+use std::fs::{self, File};
+use std::io::{self, Read, Seek};
+use std::mem;
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use keel_proof::Blob;
+use keel_proof::content::ChunkId;
+use parking_lot::Mutex;
+
+use super::pack::{self, Place, Writer};
+use crate::device::{self, Device};
+use crate::index::{Index, Table};
+
+const PACK_BYTES: u64 = 128 << 20;
+const OPEN_PACKS: usize = 128;
+
+/// A packer hands its chunks to the index when it has this many, or this many bytes of them.
+const UNINDEXED_CHUNKS: usize = 4096;
+const UNINDEXED_BYTES: u64 = 32 << 20;
+
+pub struct Kept {
+    folder: PathBuf,
+    device: Device,
+    index: Index,
+    unindexed: Mutex<HashMap<ChunkId, Unindexed>>,
+    /// How long each pack was at the start. Those of this process have no end yet.
+    lengths: Mutex<BTreeMap<u64, u64>>,
+    readers: quick_cache::sync::Cache<u64, Arc<File>>,
+    /// Keeps the removal of a damaged chunk from undoing the indexing of its replacement.
+    indexing: Mutex<()>,
+}
+
+#[derive(Clone)]
+enum Unindexed {
+    Queued(Blob),
+    Placed(Place),
+}
+
+/// A synced stretch of a pack, ready to be indexed.
+pub struct Packed {
+    pack: u64,
+    end: u64,
+    chunks: Vec<(ChunkId, Place)>,
+}
+
+/// One part's end of its packs.
+pub struct Packer {
+    kept: Arc<Kept>,
+    writer: Option<Writer>,
+    unindexed: Vec<(ChunkId, Place)>,
+    /// How many of `unindexed` can be read from the pack, and how many are durable.
+    flushed: usize,
+    synced: usize,
+}
+
+impl Kept {
+    pub fn open(folder: PathBuf, device: Device, index: Index) -> io::Result<Self> {
+        fs::create_dir_all(&folder)?;
+        let covered: BTreeMap<u64, u64> = index.all(Table::Packs).collect();
+        // A pack that has gone keeps its number, with no length.
+        let mut lengths: BTreeMap<_, _> = covered.keys().map(|pack| (*pack, 0)).collect();
+        for pack in device::numbers_in(&folder)? {
+            lengths.insert(pack, fs::metadata(device::numbered(&folder, pack))?.len());
+        }
+        let kept = Self {
+            folder,
+            device,
+            index,
+            unindexed: Mutex::default(),
+            lengths: Mutex::new(lengths.clone()),
+            readers: quick_cache::sync::Cache::new(OPEN_PACKS),
+            indexing: Mutex::default(),
+        };
+        for (pack, length) in lengths {
+            let covered = covered.get(&pack).copied().unwrap_or(0);
+            if covered < length {
+                kept.index_tail(pack, covered, length)?;
+            }
+        }
+        Ok(kept)
+    }
+
+    /// Makes a chunk readable until a packer has placed it.
+    pub fn queue(&self, id: ChunkId, bytes: Blob) {
+        self.unindexed.lock().entry(id).or_insert(Unindexed::Queued(bytes));
+    }
+
+    pub fn contains(&self, id: &ChunkId) -> bool {
+        let unindexed = self.unindexed.lock().contains_key(id);
+        unindexed || self.indexed(id).is_some()
+    }
+
+    pub fn read(&self, id: &ChunkId) -> Option<Blob> {
+        let unindexed = self.unindexed.lock().get(id).cloned();
+        match unindexed {
+            Some(Unindexed::Queued(bytes)) => Some(bytes),
+            Some(Unindexed::Placed(place)) => self.read_at(id, place),
+            None => self.read_at(id, self.indexed(id)?),
+        }
+    }
+
+    pub fn index(&self, Packed { pack, end, mut chunks }: Packed) -> io::Result<()> {
+        let _indexing = self.indexing.lock();
+        let mut batch = self.index.batch();
+        chunks.sort_unstable_by_key(|(id, place)| (*id, u32::MAX - place.offset));
+        chunks.dedup_by_key(|(id, _)| *id);
+        chunks.iter().for_each(|(id, place)| batch.insert(Table::Chunks, id, place));
+        batch.insert(Table::Packs, &pack, &end);
+        batch.commit()?;
+        chunks.iter().for_each(|(id, place)| self.unplace(id, *place));
+        Ok(())
+    }
+
+    fn index_tail(&self, pack: u64, covered: u64, length: u64) -> io::Result<()> {
+        let mut file = File::open(device::numbered(&self.folder, pack))?;
+        // A killed process may have left the tail in the page cache only.
+        self.device.sync(&file)?;
+        self.device.sync_folder(&self.folder)?;
+        let mut tail = Vec::new();
+        file.seek(io::SeekFrom::Start(covered))?;
+        match file.take(2 * PACK_BYTES).read_to_end(&mut tail) {
+            Err(error) if !device::is_damage(&error) => return Err(error),
+            _ => {}
+        }
+        self.index(Packed { pack, end: length, chunks: pack::scan(pack, covered as u32, &tail) })
+    }
+
+    fn indexed(&self, id: &ChunkId) -> Option<Place> {
+        let place: Place = self.index.get(Table::Chunks, id)?;
+        (place.end() <= *self.lengths.lock().get(&place.pack)?).then_some(place)
+    }
+
+    fn read_at(&self, id: &ChunkId, place: Place) -> Option<Blob> {
+        let open = || File::open(device::numbered(&self.folder, place.pack)).map(Arc::new);
+        match self.readers.get_or_insert_with(&place.pack, open).and_then(|pack| place.read(&pack)) {
+            Ok(Some((found, bytes))) if found == *id => return Some(bytes),
+            // Running out of file descriptors, say, is no reason to forget a chunk.
+            Err(error) if !device::is_damage(&error) => tracing::warn!("cannot read a pack: {error}"),
+            _ => self.forget(id, place),
+        }
+        None
+    }
+
+    fn forget(&self, id: &ChunkId, place: Place) {
+        tracing::warn!("chunk {:?} in pack {} is damaged, and is dropped", id.hash, place.pack);
+        let _indexing = self.indexing.lock();
+        self.unplace(id, place);
+        if self.indexed(id) == Some(place) {
+            let mut batch = self.index.batch();
+            batch.remove(Table::Chunks, id);
+            // An index that cannot be written stops the server at its next checkpoint.
+            batch.commit().ok();
+        }
+    }
+
+    fn unplace(&self, id: &ChunkId, place: Place) {
+        let mut unindexed = self.unindexed.lock();
+        if matches!(unindexed.get(id), Some(Unindexed::Placed(placed)) if *placed == place) {
+            unindexed.remove(id);
+        }
+    }
+
+    fn create_pack(&self) -> io::Result<Writer> {
+        let number = {
+            let mut lengths = self.lengths.lock();
+            let number = lengths.last_key_value().map_or(1, |(last, _)| last + 1);
+            lengths.insert(number, u64::MAX);
+            number
+        };
+        let writer = Writer::create(&self.folder, number)?;
+        self.device.sync_folder(&self.folder)?;
+        Ok(writer)
+    }
+}
+
+impl Packer {
+    pub fn new(kept: Arc<Kept>) -> Self {
+        Self { kept, writer: None, unindexed: Vec::new(), flushed: 0, synced: 0 }
+    }
+
+    pub fn append(&mut self, id: ChunkId, bytes: &[u8]) -> io::Result<()> {
+        if !self.has_sound_copy(&id) {
+            let writer = match &mut self.writer {
+                Some(writer) => writer,
+                none => none.insert(self.kept.create_pack()?),
+            };
+            self.unindexed.push((id, writer.append(&id, bytes)?));
+        }
+        Ok(())
+    }
+
+    /// Hands what was appended to the kernel, and frees the queued copies. Returns the pack if it needs a sync.
+    pub fn flush(&mut self) -> io::Result<Option<Arc<File>>> {
+        let Some(writer) = &mut self.writer else { return Ok(None) };
+        let file = writer.flush()?;
+        let placed = self.unindexed[self.flushed..].iter().map(|(id, at)| (*id, Unindexed::Placed(*at)));
+        self.kept.unindexed.lock().extend(placed);
+        self.flushed = self.unindexed.len();
+        Ok((self.synced < self.flushed).then_some(file))
+    }
+
+    /// Takes note that the pack was synced. Returns what should now be indexed.
+    pub fn synced(&mut self) -> Option<Packed> {
+        self.synced = self.flushed;
+        let (writer, (_, first)) = self.writer.as_ref().zip(self.unindexed.first())?;
+        let (pack, end) = (writer.number, writer.length);
+        if end >= PACK_BYTES {
+            self.writer = None;
+        } else if self.unindexed.len() < UNINDEXED_CHUNKS && end - u64::from(first.offset) < UNINDEXED_BYTES {
+            return None;
+        }
+        (self.flushed, self.synced) = (0, 0);
+        Some(Packed { pack, end, chunks: mem::take(&mut self.unindexed) })
+    }
+
+    /// A copy counts only if this packer's next sync covers it, and if it has not rotted.
+    fn has_sound_copy(&self, id: &ChunkId) -> bool {
+        let unindexed = self.kept.unindexed.lock().get(id).cloned();
+        let place = match unindexed {
+            Some(Unindexed::Placed(at)) if self.writer.as_ref().is_some_and(|w| w.number == at.pack) => {
+                Some(at)
+            }
+            _ => self.kept.indexed(id),
+        };
+        let sound = place.is_some_and(|place| self.kept.read_at(id, place).is_some());
+        if sound && matches!(unindexed, Some(Unindexed::Queued(_))) {
+            self.kept.unindexed.lock().remove(id);
+        }
+        sound
+    }
+}

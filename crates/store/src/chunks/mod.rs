@@ -1,0 +1,31 @@
+//! Content by hash: kept for good in packs, or cached in packs that are thrown away.
+
+mod cache;
+mod kept;
+mod pack;
+
+use keel_proof::Blob;
+use keel_proof::content::ChunkId;
+
+pub use cache::Cache;
+pub use kept::{Kept, Packed, Packer};
+
+/// The chunks read or cached most often, in memory and checked already.
+pub type Hot = quick_cache::sync::Cache<ChunkId, Blob, BySize>;
+
+#[derive(Clone)]
+pub struct BySize;
+
+impl quick_cache::Weighter<ChunkId, Blob> for BySize {
+    fn weight(&self, _: &ChunkId, bytes: &Blob) -> u64 {
+        bytes.len() as u64 + 256
+    }
+}
+
+pub fn hot(bytes: u64) -> Hot {
+    // Few shards, since a chunk that does not fit in one is never admitted.
+    let mut options = quick_cache::OptionsBuilder::new();
+    options.shards(4).weight_capacity(bytes).estimated_items_capacity((bytes >> 13) as usize);
+    let options = options.build().expect("both capacities are given");
+    Hot::with_options(options, BySize, Default::default(), Default::default())
+}

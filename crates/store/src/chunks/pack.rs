@@ -1,0 +1,100 @@
+//! A pack is a file of chunks, end to end, each after a label that names it. It is only appended to,
+//! and only by the process that made it. So an index can always be rebuilt from the packs alone.
+
+use std::fs::File;
+use std::io::{self, BufWriter, Write};
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use keel_proof::content::ChunkId;
+use keel_proof::{Blob, Hash, encode};
+
+use crate::device;
+
+/// Its last byte is the format's version.
+const MAGIC: [u8; 4] = *b"kpk\x01";
+const LABEL_BYTES: usize = 60;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Place {
+    pub pack: u64,
+    /// Of the label.
+    pub offset: u32,
+    pub size: u32,
+}
+
+pub struct Writer {
+    pub number: u64,
+    pub length: u64,
+    file: BufWriter<Arc<File>>,
+}
+
+impl Place {
+    pub fn end(self) -> u64 {
+        u64::from(self.offset) + LABEL_BYTES as u64 + u64::from(self.size)
+    }
+
+    /// `None` unless the pack holds there a chunk that matches its label.
+    pub fn read(self, pack: &File) -> io::Result<Option<(ChunkId, Blob)>> {
+        let mut entry = vec![0; LABEL_BYTES + self.size as usize];
+        match pack.read_exact_at(&mut entry, self.offset.into()) {
+            Err(error) if device::is_damage(&error) => return Ok(None),
+            read => read?,
+        }
+        let id = intact(&entry).filter(|(_, size)| *size == self.size).map(|(id, _)| id);
+        Ok(id.map(|id| (id, Bytes::from(entry).slice(LABEL_BYTES..).into())))
+    }
+}
+
+impl Writer {
+    pub fn create(folder: &Path, number: u64) -> io::Result<Self> {
+        let file = File::create_new(device::numbered(folder, number))?;
+        Ok(Self { number, length: 0, file: BufWriter::with_capacity(256 << 10, Arc::new(file)) })
+    }
+
+    /// The chunk can be read from its place once the writer is flushed.
+    pub fn append(&mut self, id: &ChunkId, bytes: &[u8]) -> io::Result<Place> {
+        let small = |number: u64| u32::try_from(number).expect("a pack is far smaller than 4 GiB");
+        let place = Place { pack: self.number, offset: small(self.length), size: small(bytes.len() as u64) };
+        self.file.write_all(&label(id, place.size))?;
+        self.file.write_all(bytes)?;
+        self.length = place.end();
+        Ok(place)
+    }
+
+    pub fn flush(&mut self) -> io::Result<Arc<File>> {
+        self.file.flush()?;
+        Ok(Arc::clone(self.file.get_ref()))
+    }
+}
+
+/// Every intact chunk in `tail`, which starts at `offset` of its pack. Damage is stepped over.
+pub fn scan(pack: u64, offset: u32, tail: &[u8]) -> Vec<(ChunkId, Place)> {
+    let (mut found, mut at) = (Vec::new(), 0);
+    while let Some(skipped) = tail[at..].windows(MAGIC.len()).position(|window| window == MAGIC) {
+        at += skipped;
+        let Some((id, size)) = intact(&tail[at..]) else {
+            at += 1;
+            continue;
+        };
+        found.push((id, Place { pack, offset: offset + at as u32, size }));
+        at += LABEL_BYTES + size as usize;
+    }
+    found
+}
+
+fn label(id: &ChunkId, size: u32) -> Vec<u8> {
+    let mut label = encode(&(MAGIC, id, size));
+    label.extend(&Hash::of_bytes(&label).0[..4]);
+    label
+}
+
+/// The id and size of the entry that `bytes` start with, if it is whole.
+fn intact(bytes: &[u8]) -> Option<(ChunkId, u32)> {
+    let (_, id, size) = <([u8; 4], ChunkId, u32)>::deserialize(&mut &*bytes).ok()?;
+    let content = bytes.strip_prefix(&label(&id, size)[..])?.get(..size as usize)?;
+    (Hash::of_bytes(content) == id.hash).then_some((id, size))
+}

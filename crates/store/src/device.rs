@@ -1,0 +1,69 @@
+//! What every part of the store asks of the file system. All syncs go through here.
+
+use std::fs::{self, File};
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+use std::{io, thread};
+
+use rustix::io::Errno;
+
+/// Below this much free space a disk is nearly full, unless that is more than a tenth of it.
+const RESERVE_BYTES: u64 = 2 << 30;
+
+#[derive(Clone, Copy, Default)]
+pub struct Device {
+    pub sync_delay: Duration,
+}
+
+impl Device {
+    pub fn sync(self, file: &File) -> io::Result<()> {
+        file.sync_data().map(|()| self.delay())
+    }
+
+    pub fn sync_folder(self, folder: &Path) -> io::Result<()> {
+        File::open(folder)?.sync_all().map(|()| self.delay())
+    }
+
+    /// Makes it durable that this file or folder exists.
+    pub fn sync_name(self, path: &Path) -> io::Result<()> {
+        self.sync_folder(path.canonicalize()?.parent().unwrap_or(path))
+    }
+
+    pub fn delay(self) {
+        thread::sleep(self.sync_delay);
+    }
+}
+
+pub fn nearly_full(folder: &Path) -> bool {
+    rustix::fs::statvfs(folder)
+        .is_ok_and(|disk| disk.f_bavail < (RESERVE_BYTES / disk.f_frsize.max(1)).min(disk.f_blocks / 10))
+}
+
+/// Whether a failed read means that the data is gone, as opposed to, say, a lack of permission.
+pub fn is_damage(error: &io::Error) -> bool {
+    matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::UnexpectedEof)
+        || matches!(Errno::from_io_error(error), Some(Errno::IO | Errno::BADMSG))
+}
+
+pub fn numbered(folder: &Path, number: u64) -> PathBuf {
+    folder.join(format!("{number:010}"))
+}
+
+pub fn numbers_in(folder: &Path) -> io::Result<Vec<u64>> {
+    let mut numbers = Vec::new();
+    for entry in fs::read_dir(folder)? {
+        numbers.extend(entry?.file_name().to_str().and_then(|name| name.parse::<u64>().ok()));
+    }
+    Ok(numbers)
+}
+
+/// Keeps a damaged folder for the operator as `NAME.damaged`, in place of the last one.
+pub fn set_aside(folder: &Path) -> io::Result<()> {
+    let aside = folder.with_extension("damaged");
+    remove_folder(&aside)?;
+    fs::rename(folder, aside)
+}
+
+pub fn remove_folder(folder: &Path) -> io::Result<()> {
+    if folder.exists() { fs::remove_dir_all(folder) } else { Ok(()) }
+}

@@ -1,0 +1,154 @@
+//! The tables that grow with the file count, in an LSM tree (fjall) with bounded memory.
+//!
+//! Nothing here is irreplaceable: the chunks' places can be rebuilt from the packs, and a ring's state
+//! copied from peers. So a damaged entry is "not found", and is written again. An index that no longer
+//! opens, or that stopped the server and then fails a full read, is set aside.
+
+use std::panic::{self, AssertUnwindSafe};
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::{fs, io};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use fjall::config::{PartitioningPolicy, PinningPolicy};
+use fjall::{Database, Keyspace, KeyspaceCreateOptions, KvSeparationOptions, PersistMode};
+use keel_proof::encode;
+
+use crate::device::{self, Device};
+
+/// A file in the index's folder which asks for a full read at the next start.
+const SUSPECT: &str = "suspect";
+
+#[derive(Clone, Copy, BorshSerialize)]
+pub enum Table {
+    /// Where each kept chunk is.
+    Chunks,
+    /// How much of each pack `Chunks` covers.
+    Packs,
+    /// The nodes of each ring's Merkle map.
+    Nodes,
+    /// Each ring's latest checkpoint.
+    Checkpoints,
+    /// The nodes that each checkpoint made obsolete, until they are deleted.
+    Obsolete,
+}
+
+/// Clones share one index.
+#[derive(Clone)]
+pub struct Index {
+    folder: Arc<PathBuf>,
+    device: Device,
+    database: Database,
+    /// Nodes are large and short-lived, so they are kept apart from the small entries of other tables.
+    nodes: Keyspace,
+    entries: Keyspace,
+}
+
+/// Changes that a crash keeps all or none of, and only along with those committed before.
+pub struct Batch<'a> {
+    index: &'a Index,
+    changes: fjall::OwnedWriteBatch,
+}
+
+impl Index {
+    pub fn open(folder: PathBuf, device: Device, memory_bytes: u64) -> io::Result<Self> {
+        let folder = Arc::new(folder);
+        let attempt = || Self::open_as_is(Arc::clone(&folder), device, memory_bytes).map_err(to_io);
+        let why = match panic::catch_unwind(AssertUnwindSafe(attempt)) {
+            Ok(Err(error)) if error.raw_os_error().is_none() || device::is_damage(&error) => {
+                error.to_string()
+            }
+            Ok(opened) => return opened,
+            Err(_) => "opening it panicked".into(),
+        };
+        tracing::error!("the index is damaged ({why}): it is set aside, and rebuilt from packs and peers");
+        device::set_aside(&folder)?;
+        attempt()
+    }
+
+    fn open_as_is(folder: Arc<PathBuf>, device: Device, memory_bytes: u64) -> fjall::Result<Self> {
+        let database = Database::builder(&*folder)
+            .cache_size(memory_bytes / 2)
+            .max_journaling_size(64 << 20)
+            .max_cached_files(Some(128))
+            .worker_threads(1)
+            .open()?;
+        // Filters and block indexes of the lower levels are paged, or memory would grow with the files.
+        let options = || {
+            KeyspaceCreateOptions::default()
+                .max_memtable_size(memory_bytes / 8)
+                .index_block_pinning_policy(PinningPolicy::new([true, false]))
+                .index_block_partitioning_policy(PartitioningPolicy::new([false, true]))
+                .filter_block_partitioning_policy(PartitioningPolicy::new([false, true]))
+        };
+        let separated = KvSeparationOptions::default().separation_threshold(256);
+        let nodes = database.keyspace("nodes", || options().with_kv_separation(Some(separated)))?;
+        let entries = database.keyspace("entries", options)?;
+        if folder.join(SUSPECT).exists() {
+            nodes.iter().chain(entries.iter()).try_for_each(|entry| entry.into_inner().map(drop))?;
+            fs::remove_file(folder.join(SUSPECT))?;
+        }
+        Ok(Self { folder, device, database, nodes, entries })
+    }
+
+    pub fn get<V: BorshDeserialize>(&self, table: Table, key: &impl BorshSerialize) -> Option<V> {
+        let value = self.keyspace(table).get(encode(&(table, key))).ok()??;
+        borsh::from_slice(&value).ok()
+    }
+
+    pub fn all<K: BorshDeserialize, V: BorshDeserialize>(
+        &self,
+        table: Table,
+    ) -> impl Iterator<Item = (K, V)> {
+        let entries = self.keyspace(table).prefix(encode(&table));
+        entries
+            .map_while(|entry| entry.into_inner().ok())
+            .filter_map(|(key, value)| borsh::from_slice(&key[1..]).ok().zip(borsh::from_slice(&value).ok()))
+    }
+
+    pub fn batch(&self) -> Batch<'_> {
+        Batch { index: self, changes: self.database.batch() }
+    }
+
+    /// Makes every committed batch durable.
+    pub fn sync(&self) -> io::Result<()> {
+        self.written(self.database.persist(PersistMode::SyncData)).map(|()| self.device.delay())
+    }
+
+    fn keyspace(&self, table: Table) -> &Keyspace {
+        if matches!(table, Table::Nodes) { &self.nodes } else { &self.entries }
+    }
+
+    fn written(&self, result: fjall::Result<()>) -> io::Result<()> {
+        result.map_err(|error| match error {
+            // A compaction failed and did not say why. If it met damage, it would fail after every start.
+            fjall::Error::Poisoned if device::nearly_full(&self.folder) => io::ErrorKind::StorageFull.into(),
+            fjall::Error::Poisoned => fs::write(self.folder.join(SUSPECT), "").err().unwrap_or(to_io(error)),
+            error => to_io(error),
+        })
+    }
+}
+
+impl Batch<'_> {
+    pub fn insert(&mut self, table: Table, key: &impl BorshSerialize, value: &impl BorshSerialize) {
+        self.changes.insert(self.index.keyspace(table), encode(&(table, key)), encode(value));
+    }
+
+    pub fn remove(&mut self, table: Table, key: &impl BorshSerialize) {
+        self.changes.remove(self.index.keyspace(table), encode(&(table, key)));
+    }
+
+    /// The changes can be read at once, and are durable after [`Index::sync`].
+    pub fn commit(self) -> io::Result<()> {
+        self.index.written(self.changes.commit())
+    }
+}
+
+/// Whatever did not come from the operating system is a complaint about the data.
+fn to_io(error: fjall::Error) -> io::Error {
+    match error {
+        fjall::Error::Io(error) | fjall::Error::Storage(fjall::LsmError::Io(error)) => error,
+        fjall::Error::Locked => io::Error::from(rustix::io::Errno::BUSY),
+        other => io::Error::new(io::ErrorKind::InvalidData, other),
+    }
+}

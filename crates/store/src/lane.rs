@@ -1,0 +1,151 @@
+//! A lane carries out one part's writes, in order, on its own thread and into its own packs. So an
+//! upload's megabytes are never in the same sync as a vote.
+//!
+//! Whatever queues up during one commit goes into the next: that is the group commit.
+
+use std::io;
+use std::sync::Arc;
+use std::sync::mpsc::SyncSender;
+
+use keel_machine::{Part, Snapshot, Ticket, Write};
+use keel_proof::Blob;
+use keel_proof::content::ChunkId;
+
+use crate::background::Chore;
+use crate::chunks::Packer;
+use crate::log::{Folder, Log};
+use crate::queue::Queue;
+use crate::syncer::Syncer;
+use crate::{Completion, Shared};
+
+/// A lane commits unasked after this much, so that no sync, its own or another's, meets a flood.
+const UNSYNCED_BYTES: usize = 4 << 20;
+
+pub enum Job {
+    Write(Write),
+    Sync(Ticket),
+    Checkpoint(Ticket, Vec<Snapshot>),
+}
+
+pub struct Lane {
+    part: Part,
+    shared: Arc<Shared>,
+    chores: SyncSender<Chore>,
+    packer: Packer,
+    /// The ring's lane has the log, and a second thread to sync its pack meanwhile.
+    log: Option<(Log<Folder>, Syncer)>,
+    cached: Vec<(ChunkId, Blob)>,
+    unsynced_bytes: usize,
+    unsynced_nodes: bool,
+    /// Waiting for the next commit.
+    ticket: Option<Ticket>,
+    checkpoints: Vec<Chore>,
+}
+
+/// About how much memory a write holds.
+pub fn weight(write: &Write) -> usize {
+    size_of::<Job>()
+        + match write {
+            Write::Record(bytes) | Write::Chunk(_, bytes) | Write::Cache(_, bytes) => bytes.len(),
+            Write::Nodes(_, nodes) => nodes.iter().map(|(_, bytes)| bytes.len()).sum(),
+            Write::Mark | Write::Forget => 0,
+        }
+}
+
+impl Lane {
+    pub fn new(
+        part: Part,
+        shared: Arc<Shared>,
+        chores: SyncSender<Chore>,
+        log: Option<Log<Folder>>,
+    ) -> io::Result<Self> {
+        Ok(Self {
+            part,
+            chores,
+            packer: Packer::new(Arc::clone(&shared.kept)),
+            log: log.map(|log| Syncer::start(shared.device).map(|syncer| (log, syncer))).transpose()?,
+            shared,
+            cached: Vec::new(),
+            unsynced_bytes: 0,
+            unsynced_nodes: false,
+            ticket: None,
+            checkpoints: Vec::new(),
+        })
+    }
+
+    /// Runs until the queue is closed. After an error nothing more is confirmed: a sync that failed
+    /// once may succeed the next time, having dropped the data.
+    pub fn run(mut self, queue: &Queue<Job>) -> io::Result<()> {
+        while let Some(jobs) = queue.take() {
+            for job in jobs {
+                match job {
+                    Job::Write(write) => self.write(write)?,
+                    Job::Sync(ticket) => self.ticket = Some(ticket),
+                    Job::Checkpoint(ticket, snapshots) => {
+                        self.checkpoints.push(Chore::Checkpoint(self.part, ticket, snapshots));
+                    }
+                }
+                if self.unsynced_bytes >= UNSYNCED_BYTES {
+                    self.commit()?;
+                }
+            }
+            if self.ticket.is_some() || !self.checkpoints.is_empty() {
+                self.commit()?;
+            }
+            self.packer.flush()?;
+            if !self.cached.is_empty() {
+                self.shared.cache.admit(&std::mem::take(&mut self.cached));
+            }
+        }
+        self.commit()
+    }
+
+    fn write(&mut self, write: Write) -> io::Result<()> {
+        if !matches!(write, Write::Cache(..)) {
+            self.unsynced_bytes += weight(&write);
+        }
+        match write {
+            Write::Record(record) => self.log().append(record),
+            Write::Mark => self.log().mark(),
+            Write::Forget => self.log().forget(),
+            Write::Chunk(id, bytes) => {
+                self.log.iter_mut().for_each(|(log, _)| log.accompany(id));
+                self.packer.append(id, &bytes)?;
+            }
+            Write::Cache(id, bytes) => self.cached.push((id, bytes)),
+            Write::Nodes(ring, nodes) => {
+                self.unsynced_nodes = true;
+                self.shared.nodes.insert_queued(ring, &nodes)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn log(&mut self) -> &mut Log<Folder> {
+        &mut self.log.as_mut().expect("only the ring writes to the vote log").0
+    }
+
+    fn commit(&mut self) -> io::Result<()> {
+        match (self.packer.flush()?, &mut self.log) {
+            (Some(pack), Some((log, syncer))) => {
+                syncer.sync_during(pack, || log.write().and_then(|()| log.flush()))?;
+                log.settle()?;
+            }
+            (None, Some((log, _))) => log.write().and_then(|()| log.sync())?,
+            (Some(pack), None) => self.shared.device.sync(&pack)?,
+            (None, None) => {}
+        }
+        if std::mem::take(&mut self.unsynced_nodes) {
+            self.shared.index.sync()?;
+        }
+        self.unsynced_bytes = 0;
+        if let Some(ticket) = self.ticket.take() {
+            (self.shared.report)(Completion::Synced(self.part, ticket));
+        }
+        for chore in self.packer.synced().map(Chore::Index).into_iter().chain(self.checkpoints.drain(..)) {
+            // If the background thread has stopped, it has reported why.
+            self.chores.send(chore).ok();
+        }
+        Ok(())
+    }
+}

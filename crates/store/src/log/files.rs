@@ -1,0 +1,100 @@
+//! The few things that the log asks of a file system, and the real one.
+
+use std::fs::{self, File};
+use std::io;
+use std::os::unix::fs::{DirBuilderExt, FileExt};
+use std::path::PathBuf;
+
+use crate::device::{self, Device};
+
+/// A folder of files named by numbers. Until it is synced, a crash may undo any part of any change.
+pub trait Files {
+    fn list(&self) -> io::Result<Vec<u64>>;
+
+    /// `None` if there is no such file, or the disk cannot read it back.
+    fn read(&self, file: u64) -> io::Result<Option<Vec<u8>>>;
+
+    /// Creates the file if need be.
+    fn write(&mut self, file: u64, offset: u64, bytes: &[u8]) -> io::Result<()>;
+
+    fn sync(&mut self, file: u64) -> io::Result<()>;
+
+    fn rename(&mut self, from: u64, to: u64) -> io::Result<()>;
+
+    fn remove(&mut self, file: u64) -> io::Result<()>;
+
+    /// Makes durable which files there are.
+    fn sync_names(&mut self) -> io::Result<()>;
+
+    /// Moves all the files out of the way, at once and durably.
+    fn set_aside(&mut self) -> io::Result<()>;
+}
+
+pub struct Folder {
+    path: PathBuf,
+    device: Device,
+    /// The file last used, which is nearly always the next one too.
+    open: Option<(u64, File)>,
+}
+
+impl Folder {
+    pub fn open(path: PathBuf, device: Device) -> io::Result<Self> {
+        // The log holds the voting key.
+        fs::DirBuilder::new().recursive(true).mode(0o700).create(&path)?;
+        device.sync_name(&path)?;
+        Ok(Self { path, device, open: None })
+    }
+
+    fn file(&mut self, name: u64) -> io::Result<&File> {
+        let file = match self.open.take() {
+            Some((open, file)) if open == name => file,
+            _ => File::options().write(true).create(true).truncate(false).open(self.path_of(name))?,
+        };
+        Ok(&self.open.insert((name, file)).1)
+    }
+
+    fn path_of(&self, file: u64) -> PathBuf {
+        device::numbered(&self.path, file)
+    }
+}
+
+impl Files for Folder {
+    fn list(&self) -> io::Result<Vec<u64>> {
+        device::numbers_in(&self.path)
+    }
+
+    fn read(&self, file: u64) -> io::Result<Option<Vec<u8>>> {
+        match fs::read(self.path_of(file)) {
+            Err(error) if device::is_damage(&error) => Ok(None),
+            read => read.map(Some),
+        }
+    }
+
+    fn write(&mut self, file: u64, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        self.file(file)?.write_all_at(bytes, offset)
+    }
+
+    fn sync(&mut self, file: u64) -> io::Result<()> {
+        let device = self.device;
+        device.sync(self.file(file)?)
+    }
+
+    fn rename(&mut self, from: u64, to: u64) -> io::Result<()> {
+        self.open = None;
+        fs::rename(self.path_of(from), self.path_of(to))
+    }
+
+    fn remove(&mut self, file: u64) -> io::Result<()> {
+        fs::remove_file(self.path_of(file))
+    }
+
+    fn sync_names(&mut self) -> io::Result<()> {
+        self.device.sync_folder(&self.path)
+    }
+
+    fn set_aside(&mut self) -> io::Result<()> {
+        device::set_aside(&self.path)?;
+        *self = Self::open(self.path.clone(), self.device)?;
+        Ok(())
+    }
+}

@@ -1,0 +1,104 @@
+//! Reads a log back, newest segment first, and tells a torn tail from damage. It writes nothing.
+
+use std::collections::VecDeque;
+use std::io;
+
+use keel_proof::content::ChunkId;
+use keel_proof::{Blob, Hash};
+
+use super::format::{FIRST_GROUP, Group, Header};
+use super::{Files, SCRATCH};
+
+#[derive(Default)]
+pub struct Found {
+    /// The last one's `synced` is where the log ends.
+    pub segments: VecDeque<Header>,
+    pub spares: Vec<u64>,
+    pub chain: Hash,
+    /// The number of the first of `records`.
+    pub floor: u64,
+    pub records: Vec<Blob>,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum Damage {
+    #[error("segment {0} is missing or unreadable")]
+    Missing(u64),
+    #[error("segment {0} has a bad header")]
+    Header(u64),
+    #[error("segment {0} has a bad group that had been synced")]
+    Group(u64),
+}
+
+/// A segment's intact groups, each with its checksum and the offset of its end.
+struct Segment {
+    header: Header,
+    groups: Vec<(Group, Hash, u64)>,
+}
+
+pub fn scan(files: &impl Files, survived: impl Fn(&ChunkId) -> bool) -> io::Result<Result<Found, Damage>> {
+    let mut names = files.list()?;
+    names.retain(|name| *name != SCRATCH);
+    let Some(&newest) = names.iter().max() else { return Ok(Ok(Found::default())) };
+    let mut last = match Segment::read(files, newest)? {
+        Ok(last) if last.header.continued => return Ok(Err(Damage::Missing(newest.saturating_add(1)))),
+        Ok(last) => last,
+        Err(damage) => return Ok(Err(damage)),
+    };
+    last.cut_if_torn(survived);
+    let (Some((group, chain, end)), header) = (last.groups.last(), &mut last.header) else {
+        return Ok(Err(Damage::Group(newest)));
+    };
+    header.synced = *end;
+    let (floor, chain) = (group.floor, *chain);
+
+    let mut needed = VecDeque::from([last]);
+    while needed[0].header.first_record > floor {
+        let number = needed[0].header.number - 1;
+        match Segment::read(files, number)? {
+            Ok(earlier) if earlier.leads_to(&needed[0].header) => needed.push_front(earlier),
+            Ok(_) => return Ok(Err(Damage::Group(number))),
+            Err(damage) => return Ok(Err(damage)),
+        }
+    }
+
+    let Header { number: oldest, first_record, .. } = needed[0].header;
+    names.retain(|name| *name < oldest);
+    let segments = needed.iter().map(|segment| segment.header.clone()).collect();
+    let groups = needed.into_iter().flat_map(|segment| segment.groups);
+    let records = groups.flat_map(|(group, ..)| group.records).skip((floor - first_record) as usize);
+    Ok(Ok(Found { segments, spares: names, chain, floor, records: records.collect() }))
+}
+
+impl Segment {
+    fn read(files: &impl Files, number: u64) -> io::Result<Result<Self, Damage>> {
+        let Some(bytes) = files.read(number)?.filter(|_| number != SCRATCH) else {
+            return Ok(Err(Damage::Missing(number)));
+        };
+        let Some(header) = Header::decode(&bytes)?.filter(|header| header.number == number) else {
+            return Ok(Err(Damage::Header(number)));
+        };
+        let (mut groups, mut chain, mut end) = (Vec::new(), header.chain, FIRST_GROUP);
+        while let Some((group, checksum, size)) =
+            bytes.get(end as usize..).and_then(|rest| Group::decode(rest, chain))
+        {
+            (chain, end) = (checksum, end + size);
+            groups.push((group, chain, end));
+        }
+        Ok(if end < header.synced { Err(Damage::Group(number)) } else { Ok(Self { header, groups }) })
+    }
+
+    /// A segment's first group was settled before the segment got its name, so it is never torn.
+    fn cut_if_torn(&mut self, survived: impl Fn(&ChunkId) -> bool) {
+        if let [_, .., (group, _, end)] = &self.groups[..]
+            && *end > self.header.synced
+            && !group.chunks.iter().all(survived)
+        {
+            self.groups.pop();
+        }
+    }
+
+    fn leads_to(&self, next: &Header) -> bool {
+        self.groups.last().is_some_and(|(_, chain, _)| *chain == next.chain)
+    }
+}
