@@ -1,0 +1,24 @@
+//! `keel serve`
+
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use keel_server::{Folder, Hooks, Server};
+
+/// Run a server until it is stopped. Any way of stopping it is safe.
+#[derive(clap::Args)]
+pub struct Args {
+    /// The server's folder, which holds its server.toml.
+    folder: PathBuf,
+    /// Stop when standard input closes, as it does when the program that started this one dies.
+    #[arg(long)]
+    exit_with_parent: bool,
+}
+
+pub fn run(args: &Args) -> anyhow::Result<ExitCode> {
+    keel_server::log_to_stderr();
+    if args.exit_with_parent {
+        keel_server::exit_with_parent();
+    }
+    Err(Server::start(&Folder::new(&args.folder), Hooks::default())?.wait().into())
+}

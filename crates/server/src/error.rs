@@ -1,0 +1,28 @@
+//! Why a server could not start, or had to stop.
+
+use std::io;
+use std::path::PathBuf;
+
+use keel_proof::PublicKey;
+
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    #[error("{} is not a server's folder: it has no {missing}", .folder.display())]
+    NotAFolder { folder: PathBuf, missing: &'static str },
+    #[error("{} already holds a server's keys; a new server needs a new folder", .0.display())]
+    AlreadyCreated(PathBuf),
+    #[error("cannot use {}: {error}", .path.display())]
+    File { path: PathBuf, error: io::Error },
+    #[error("{} is not valid: {why}", .path.display())]
+    Malformed { path: PathBuf, why: String },
+    #[error("the founding document lists no server with this folder's identity, {0}")]
+    NotListed(PublicKey),
+    #[error("cannot listen on {address}: {error}; stop what is using it, or set `listen` in server.toml")]
+    Listen { address: String, error: io::Error },
+    #[error("cannot start a thread: {0}")]
+    Thread(io::Error),
+    #[error(transparent)]
+    Disk(#[from] keel_store::Error),
+    #[error("stopped on a bug in the {0} thread; nothing saved is lost, and the server can be started again")]
+    Panicked(String),
+}

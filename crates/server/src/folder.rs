@@ -1,0 +1,103 @@
+//! A server's folder.
+//!
+//! ```text
+//! server.toml     the operator's choices
+//! identity.key    who this server is; it outlives its data
+//! founding.keel   which cluster it belongs to
+//! data/           the store, with the voting key in its log; if lost, it is refilled from the others
+//! ```
+
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::{Path, PathBuf};
+
+use keel_proof::{Directory, Founding, Hash, SecretKey, encode};
+
+use crate::{Config, Error};
+
+const CONFIG: &str = "server.toml";
+const IDENTITY: &str = "identity.key";
+const FOUNDING: &str = "founding.keel";
+
+#[derive(Clone, Debug)]
+pub struct Folder(PathBuf);
+
+impl Folder {
+    pub fn new(path: impl Into<PathBuf>) -> Self {
+        Self(path.into())
+    }
+
+    pub fn path(&self) -> &Path {
+        &self.0
+    }
+
+    pub fn data(&self) -> PathBuf {
+        self.0.join("data")
+    }
+
+    /// Makes a new server's folder. A primary is given its first voting key.
+    ///
+    /// It is never done twice: an old voting key in a new log would forget its votes, and so lie.
+    pub fn create(&self, identity: &SecretKey, voting: Option<&SecretKey>) -> Result<(), Error> {
+        if self.0.join(IDENTITY).exists() {
+            return Err(Error::AlreadyCreated(self.0.clone()));
+        }
+        fs::create_dir_all(&self.0).map_err(|error| Error::File { path: self.0.clone(), error })?;
+        if let Some(voting) = voting {
+            keel_store::found(&self.data(), voting.seed().to_vec().into())?;
+        }
+        self.write(IDENTITY, format!("{}\n", Hash(identity.seed())).as_bytes())
+    }
+
+    /// Says which cluster the server belongs to, and how it is to run.
+    pub fn join(&self, founding: &Founding, config: &Config) -> Result<(), Error> {
+        self.write(FOUNDING, &encode(founding))?;
+        let text = toml::to_string(config).map_err(|why| self.malformed(CONFIG, why))?;
+        self.write(CONFIG, text.as_bytes())
+    }
+
+    pub fn config(&self) -> Result<Config, Error> {
+        toml::from_slice(&self.read(CONFIG)?).map_err(|why| self.malformed(CONFIG, why))
+    }
+
+    pub fn identity(&self) -> Result<SecretKey, Error> {
+        let seed = String::from_utf8_lossy(&self.read(IDENTITY)?).trim().parse();
+        let Hash(seed) = seed.map_err(|_| self.malformed(IDENTITY, "a key is 64 hex digits"))?;
+        Ok(SecretKey::from_seed(seed))
+    }
+
+    /// The cluster as it was founded.
+    pub fn directory(&self) -> Result<Directory, Error> {
+        let founding = borsh::from_slice(&self.read(FOUNDING)?)
+            .map_err(|_| self.malformed(FOUNDING, "it is damaged; copy it from another server"))?;
+        Directory::new(founding).map_err(|why| self.malformed(FOUNDING, why))
+    }
+
+    fn read(&self, name: &'static str) -> Result<Vec<u8>, Error> {
+        let path = self.0.join(name);
+        fs::read(&path).map_err(|error| match error.kind() {
+            io::ErrorKind::NotFound => Error::NotAFolder { folder: self.0.clone(), missing: name },
+            _ => Error::File { path, error },
+        })
+    }
+
+    /// Whole or not at all, and readable by its owner alone.
+    fn write(&self, name: &str, bytes: &[u8]) -> Result<(), Error> {
+        let path = self.0.join(name);
+        let draft = path.with_extension("draft");
+        let steps = || {
+            let mut file =
+                File::options().write(true).create(true).truncate(true).mode(0o600).open(&draft)?;
+            file.write_all(bytes)?;
+            file.sync_all()?;
+            fs::rename(&draft, &path)?;
+            File::open(&self.0)?.sync_all()
+        };
+        steps().map_err(|error| Error::File { path, error })
+    }
+
+    fn malformed(&self, name: &str, why: impl ToString) -> Error {
+        Error::Malformed { path: self.0.join(name), why: why.to_string() }
+    }
+}

@@ -1,0 +1,23 @@
+//! Runs a primary or a secondary: gives each of its machines a thread, a disk, links and a clock.
+//!
+//! A message's path: a network thread checks its signatures (`intake`) and queues it (`mailbox`); the
+//! part's thread hands it to the machine (`driver`), and carries out what the machine asks (`world`).
+
+mod config;
+mod counters;
+mod driver;
+mod error;
+mod folder;
+mod intake;
+mod mailbox;
+mod process;
+mod server;
+mod signer;
+mod world;
+
+pub use config::Config;
+pub use counters::Counters;
+pub use error::Error;
+pub use folder::Folder;
+pub use process::{exit_with_parent, log_to_stderr};
+pub use server::{Hooks, Observe, Server, Wrap};

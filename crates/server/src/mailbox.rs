@@ -1,0 +1,232 @@
+//! What waits for one part, and in which order it is handed over.
+//!
+//! - The server's own completions and events are never held back or dropped.
+//! - Other servers come next, and clients last, a few at a time. So a vote never waits behind a flood.
+//! - Among servers and among clients, connections take turns. One that sends too much is not read
+//!   until its own backlog has shrunk, and slows nobody else.
+
+use std::collections::{HashMap, VecDeque};
+use std::sync::Arc;
+use std::time::Instant;
+
+use keel_machine::{Input, Link, Part, Peer};
+use keel_wire::{FRAME_BYTES, Lane, Message};
+use parking_lot::{Condvar, Mutex};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
+
+/// The most messages of servers, and of clients, in one run.
+const SERVER_RUN: usize = 512;
+const CLIENT_RUN: usize = 128;
+
+/// A connection is not read while it has this much waiting.
+const BACKLOG_BYTES: usize = 2 * 1024 * 1024;
+
+/// Charged for each message besides its size on the wire.
+const MESSAGE_OVERHEAD_BYTES: usize = 1024;
+
+/// The mailboxes of the parts that a server has.
+pub(crate) struct Mailboxes(Vec<(Part, Mailbox)>);
+
+pub(crate) struct Mailbox {
+    queues: Mutex<Queues>,
+    arrived: Condvar,
+    server_memory: Arc<Semaphore>,
+    client_memory: Arc<Semaphore>,
+}
+
+#[derive(Default)]
+struct Queues {
+    own: Vec<Input>,
+    servers: Turns,
+    clients: Turns,
+}
+
+/// A server has a connection for each lane. A client's link is one connection, whatever it carries.
+type Connection = (Peer, Option<Lane>);
+
+#[derive(Default)]
+struct Turns {
+    backlogs: HashMap<Connection, Backlog>,
+    /// The connections that have a backlog, next first.
+    order: VecDeque<Connection>,
+}
+
+#[derive(Default)]
+struct Backlog {
+    inputs: VecDeque<(Input, Option<OwnedSemaphorePermit>)>,
+    bytes: usize,
+    /// Dropped to let the connection be read again.
+    brakes: Vec<oneshot::Sender<()>>,
+}
+
+impl Mailboxes {
+    pub fn new(parts: &[Part], queue_bytes: usize) -> Self {
+        Self(parts.iter().map(|part| (*part, Mailbox::new(queue_bytes))).collect())
+    }
+
+    pub fn get(&self, part: Part) -> Option<&Mailbox> {
+        self.iter().find(|(owner, _)| *owner == part).map(|(_, mailbox)| mailbox)
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = &(Part, Mailbox)> {
+        self.0.iter()
+    }
+
+    /// From this server itself. It is dropped only if there is no such part.
+    pub fn tell(&self, part: Part, input: Input) {
+        if let Some(mailbox) = self.get(part) {
+            mailbox.queues.lock().own.push(input);
+            mailbox.arrived.notify_one();
+        }
+    }
+}
+
+impl Mailbox {
+    fn new(queue_bytes: usize) -> Self {
+        let memory = || Arc::new(Semaphore::new(queue_bytes.clamp(2 * FRAME_BYTES, Semaphore::MAX_PERMITS)));
+        let (queues, arrived) = Default::default();
+        Self { queues, arrived, server_memory: memory(), client_memory: memory() }
+    }
+
+    /// Returns when the connection may be read again.
+    pub async fn post(&self, from: Peer, message: Message, wire_bytes: usize) {
+        let (memory, lane) = match from {
+            Peer::Server(_) => (&self.server_memory, Some(message.lane())),
+            Peer::Client(_) => (&self.client_memory, None),
+        };
+        let bytes = (wire_bytes + MESSAGE_OVERHEAD_BYTES) as u32;
+        let share = Arc::clone(memory).acquire_many_owned(bytes).await.ok();
+        if let Some(brake) = self.push((from, lane), Input::Message(from, message), share) {
+            let _ = brake.await;
+        }
+    }
+
+    /// Takes its place behind the link's last message.
+    pub fn post_gone(&self, link: Link) {
+        self.push((Peer::Client(link), None), Input::Gone(link), None);
+    }
+
+    /// Waits for inputs, or for the deadline, and appends the next run of them.
+    pub fn take(&self, deadline: Option<Instant>, run: &mut Vec<Input>) {
+        let mut queues = self.queues.lock();
+        let empty = |queues: &mut Queues| {
+            queues.own.is_empty() && queues.servers.order.is_empty() && queues.clients.order.is_empty()
+        };
+        match deadline {
+            Some(deadline) => drop(self.arrived.wait_while_until(&mut queues, empty, deadline)),
+            None => self.arrived.wait_while(&mut queues, empty),
+        }
+        run.append(&mut queues.own);
+        run.extend(std::iter::from_fn(|| queues.servers.pop()).take(SERVER_RUN));
+        run.extend(std::iter::from_fn(|| queues.clients.pop()).take(CLIENT_RUN));
+    }
+
+    fn push(
+        &self,
+        from: Connection,
+        input: Input,
+        share: Option<OwnedSemaphorePermit>,
+    ) -> Option<oneshot::Receiver<()>> {
+        let brake = match from.0 {
+            Peer::Server(_) => self.queues.lock().servers.push(from, input, share),
+            Peer::Client(_) => self.queues.lock().clients.push(from, input, share),
+        };
+        self.arrived.notify_one();
+        brake
+    }
+}
+
+impl Turns {
+    fn push(
+        &mut self,
+        from: Connection,
+        input: Input,
+        share: Option<OwnedSemaphorePermit>,
+    ) -> Option<oneshot::Receiver<()>> {
+        let backlog = self.backlogs.entry(from).or_insert_with(|| {
+            self.order.push_back(from);
+            Backlog::default()
+        });
+        backlog.bytes += size(share.as_ref());
+        backlog.inputs.push_back((input, share));
+        (backlog.bytes >= BACKLOG_BYTES).then(|| {
+            let (brake, released) = oneshot::channel();
+            backlog.brakes.push(brake);
+            released
+        })
+    }
+
+    fn pop(&mut self) -> Option<Input> {
+        let from = self.order.pop_front()?;
+        let backlog = self.backlogs.get_mut(&from).expect("a connection in line has a backlog");
+        let (input, share) = backlog.inputs.pop_front().expect("a backlog is never empty");
+        backlog.bytes -= size(share.as_ref());
+        if backlog.bytes < BACKLOG_BYTES / 2 {
+            backlog.brakes.clear();
+        }
+        if backlog.inputs.is_empty() {
+            self.backlogs.remove(&from);
+        } else {
+            self.order.push_back(from);
+        }
+        Some(input)
+    }
+}
+
+fn size(share: Option<&OwnedSemaphorePermit>) -> usize {
+    share.map_or(0, OwnedSemaphorePermit::num_permits)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::pin::pin;
+    use std::task::{Context, Waker};
+
+    use keel_machine::Ticket;
+    use keel_proof::{PublicKey, ServerId};
+    use keel_wire::ring::ToRing;
+
+    use super::*;
+
+    fn link(number: u64) -> Link {
+        Link { number, key: PublicKey([0; 32]) }
+    }
+
+    /// Whether the connection may be read again at once.
+    fn post(mailbox: &Mailbox, from: Peer) -> bool {
+        let posting = pin!(mailbox.post(from, Message::Ring(ToRing::Pulse(Vec::new())), 0));
+        posting.poll(&mut Context::from_waker(Waker::noop())).is_ready()
+    }
+
+    fn take(mailbox: &Mailbox) -> Vec<Input> {
+        let mut run = Vec::new();
+        mailbox.take(Some(Instant::now()), &mut run);
+        run
+    }
+
+    #[test]
+    fn a_flood_delays_only_its_sender() {
+        let mailboxes = Mailboxes::new(&[Part::Ring], 0);
+        let mailbox = mailboxes.get(Part::Ring).unwrap();
+        let (flooder, modest, member) =
+            (Peer::Client(link(1)), Peer::Client(link(2)), Peer::Server(ServerId(3)));
+        while post(mailbox, flooder) {}
+        assert!(post(mailbox, modest) && post(mailbox, member));
+        mailboxes.tell(Part::Ring, Input::Synced(Ticket(1)));
+
+        let run = take(mailbox);
+        assert_eq!(run.len(), 2 + CLIENT_RUN);
+        assert!(matches!(run[0], Input::Synced(_)));
+        assert!(matches!(run[1], Input::Message(from, _) if from == member));
+        assert!(matches!(run[3], Input::Message(from, _) if from == modest));
+    }
+
+    #[test]
+    fn a_client_is_gone_only_after_its_messages() {
+        let mailbox = Mailbox::new(0);
+        post(&mailbox, Peer::Client(link(1)));
+        mailbox.post_gone(link(1));
+        assert!(matches!(take(&mailbox)[..], [Input::Message(..), Input::Gone(_)]));
+        assert!(take(&mailbox).is_empty());
+    }
+}

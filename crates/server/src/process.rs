@@ -1,0 +1,48 @@
+//! What a server arranges for its whole process.
+
+use std::io::{self, IsTerminal};
+use std::sync::mpsc::Sender;
+use std::{panic, process, thread};
+
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use tracing_subscriber::EnvFilter;
+
+use crate::Error;
+
+/// The threads of the network. A panic there ends one connection, and nothing else.
+pub(crate) const NETWORK_THREAD: &str = "net";
+
+/// `KEEL_LOG` chooses what is logged, as in `KEEL_LOG=debug`.
+pub fn log_to_stderr() {
+    let filter = EnvFilter::try_from_env("KEEL_LOG").unwrap_or_else(|_| EnvFilter::new("warn,keel=info"));
+    let logger = tracing_subscriber::fmt().with_env_filter(filter).with_target(false).with_writer(io::stderr);
+    let _ = logger.with_ansi(io::stderr().is_terminal()).log_internal_errors(false).try_init();
+}
+
+/// Exits when standard input closes. A parent that holds the other end of that pipe then leaves no
+/// server behind, however it dies.
+pub fn exit_with_parent() {
+    thread::spawn(|| {
+        let _ = io::copy(&mut io::stdin(), &mut io::sink());
+        process::exit(0);
+    });
+}
+
+/// A server that has lost a thread would look alive and do nothing, so it stops instead.
+pub(crate) fn report_panics(fatal: Sender<Error>) {
+    let print = panic::take_hook();
+    panic::set_hook(Box::new(move |panic| {
+        print(panic);
+        let name = thread::current().name().unwrap_or("unnamed").to_owned();
+        if name != NETWORK_THREAD {
+            let _ = fatal.send(Error::Panicked(name));
+        }
+    }));
+}
+
+/// Takes all the open files that the process is allowed, and says how many that is.
+pub(crate) fn raise_file_limit() -> u64 {
+    let Rlimit { maximum, .. } = getrlimit(Resource::Nofile);
+    let _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
+    getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX)
+}

@@ -1,0 +1,172 @@
+//! Puts a server together from its folder.
+
+use std::sync::{Arc, mpsc};
+use std::thread;
+
+use keel_machine::{Context, Input, Machine, Notice, Now, Part, Recovered};
+use keel_net::{Endpoint, Network, Wan};
+use keel_proof::{Directory, Role, Verifier};
+use keel_store::{Completion, Store};
+use tokio::runtime::{self, Runtime};
+
+use crate::driver::{Clock, drive};
+use crate::intake::Intake;
+use crate::mailbox::Mailboxes;
+use crate::process::{NETWORK_THREAD, raise_file_limit, report_panics};
+use crate::signer::Signer;
+use crate::world::World;
+use crate::{Config, Counters, Error, Folder};
+
+/// What one client's connection may cost before any pool is drawn on.
+const CLIENT_BYTES: u64 = 64 * 1024;
+
+pub type Wrap = Box<dyn Fn(Part, &Context, &Recovered, Box<dyn Machine>) -> Box<dyn Machine>>;
+pub type Observe = Arc<dyn Fn(&Notice) + Send + Sync>;
+
+/// Where the lab reaches in. A server in service has none.
+#[derive(Default)]
+pub struct Hooks {
+    /// Delays and cuts off links.
+    pub wan: Option<Arc<dyn Wan>>,
+    /// Puts an adversary around each machine.
+    pub wrap: Option<Wrap>,
+    /// Is called on the thread of the part that noticed.
+    pub observe: Option<Observe>,
+}
+
+/// A running server. It has no orderly way to stop: a crash has to be safe, so it is the only way.
+pub struct Server {
+    counters: Counters,
+    fatal: mpsc::Receiver<Error>,
+    runtime: Runtime,
+}
+
+impl Server {
+    /// Returns once the server is listening. It may still have to catch up before it answers.
+    pub fn start(folder: &Folder, hooks: Hooks) -> Result<Self, Error> {
+        let (config, identity, directory) =
+            (folder.config()?, folder.identity()?, Arc::new(folder.directory()?));
+        let me = directory.servers.values().find(|server| server.identity == identity.public());
+        let me = me.ok_or(Error::NotListed(identity.public()))?.clone();
+        let open_files = raise_file_limit();
+        let (stop, fatal) = mpsc::channel();
+        report_panics(stop.clone());
+
+        let verifier = Verifier::default();
+        let mailboxes = Arc::new(Mailboxes::new(parts(me.role), config.queue_bytes()));
+        let report = completions(Arc::clone(&mailboxes), stop);
+        let (store, recovered) = open_store(folder, &config, me.role, &directory, &verifier, report)?;
+
+        let runtime = network_runtime(config.network_threads(me.role))?;
+        let entered = runtime.enter();
+        let address = config.listen.as_ref().unwrap_or(&me.address);
+        let listener =
+            keel_net::listen(address).map_err(|error| Error::Listen { address: address.clone(), error })?;
+        let endpoint = Endpoint::server(directory.cluster, &identity, &me);
+        let network = Arc::new(Network::new(endpoint, Arc::clone(&directory), hooks.wan));
+        // A quarter of the files is kept for the disk and for other servers.
+        network.limit_clients((config.memory_bytes / CLIENT_BYTES).min(open_files / 4 * 3) as usize);
+        drop(entered);
+
+        let counters = Counters::new(Arc::clone(&network));
+        let intake =
+            Intake { cluster: directory.cluster, verifier: verifier.clone(), mailboxes: mailboxes.clone() };
+        let context = Context {
+            me: me.id,
+            identity,
+            directory,
+            verifier,
+            disk: store.clone(),
+            entropy: keel_net::entropy(),
+            sign_time: config.sign_time(),
+            sync_time: config.sync_time(),
+        };
+        let world = World {
+            me: me.id,
+            signer: Signer::new(config.sign_time(), Arc::clone(&mailboxes))?,
+            mailboxes,
+            network: Arc::clone(&network),
+            store,
+            counters: counters.clone(),
+            observe: hooks.observe,
+        };
+        start_parts(&Arc::new(world), &context, &recovered, hooks.wrap.as_ref())?;
+        network.serve(listener, Arc::new(intake));
+        tracing::info!(role = ?me.role, "{} is listening on {address}", me.name);
+        Ok(Self { counters, fatal, runtime })
+    }
+
+    pub fn counters(&self) -> Counters {
+        self.counters.clone()
+    }
+
+    /// Blocks until the server cannot go on. The process must then exit.
+    pub fn wait(self) -> Error {
+        let error = self.fatal.recv().expect("the panic hook holds a sender");
+        self.runtime.shutdown_background();
+        error
+    }
+}
+
+fn parts(role: Role) -> &'static [Part] {
+    match role {
+        Role::Primary => &[Part::Tree],
+        Role::Secondary => &[Part::Tree],
+    }
+}
+
+fn machine(part: Part, context: Context, recovered: &Recovered, now: Now) -> Box<dyn Machine> {
+    match part {
+        Part::Ring | Part::Tree | Part::Depot => Box::new(keel_tree::Holder::new(context, recovered, now)),
+    }
+}
+
+fn start_parts(
+    world: &Arc<World>,
+    context: &Context,
+    recovered: &Recovered,
+    wrap: Option<&Wrap>,
+) -> Result<(), Error> {
+    let clock = Clock::start();
+    for &(part, _) in world.mailboxes.iter() {
+        let context = Context { entropy: keel_net::entropy(), ..context.clone() };
+        let mut machine = machine(part, context.clone(), recovered, clock.now());
+        if let Some(wrap) = wrap {
+            machine = wrap(part, &context, recovered, machine);
+        }
+        let world = Arc::clone(world);
+        let thread = thread::Builder::new().name(format!("{part:?}").to_lowercase());
+        thread.spawn(move || drive(part, machine, &world, clock)).map_err(Error::Thread)?;
+    }
+    Ok(())
+}
+
+fn open_store(
+    folder: &Folder,
+    config: &Config,
+    role: Role,
+    directory: &Directory,
+    verifier: &Verifier,
+    report: impl Fn(Completion) + Send + Sync + 'static,
+) -> Result<(Arc<Store>, Recovered), Error> {
+    let mut settings = keel_store::Config::new(role);
+    settings.cache_bytes = config.cache_bytes;
+    settings.sync_delay = config.sync_time();
+    let (store, recovered) = Store::open(&folder.data(), &settings, directory, verifier, report)?;
+    Ok((Arc::new(store), recovered))
+}
+
+fn completions(mailboxes: Arc<Mailboxes>, stop: mpsc::Sender<Error>) -> impl Fn(Completion) + Send + Sync {
+    move |completion| match completion {
+        Completion::Synced(part, ticket) => mailboxes.tell(part, Input::Synced(ticket)),
+        Completion::Checkpointed(part, ticket) => mailboxes.tell(part, Input::Checkpointed(ticket)),
+        Completion::Failed(error) => drop(stop.send(error.into())),
+    }
+}
+
+fn network_runtime(threads: usize) -> Result<Runtime, Error> {
+    let mut builder = runtime::Builder::new_multi_thread();
+    // Sockets are looked at after every few tasks, since one task's turn can take half a millisecond.
+    builder.worker_threads(threads).thread_name(NETWORK_THREAD).event_interval(7).global_queue_interval(3);
+    builder.enable_all().build().map_err(Error::Thread)
+}

@@ -1,0 +1,42 @@
+//! A server's one signer. It makes one signature at a time, in the order asked.
+
+use std::sync::{Arc, mpsc};
+use std::thread;
+use std::time::Duration;
+
+use keel_machine::{Input, Part};
+use keel_proof::{Hash, SecretKey};
+
+use crate::Error;
+use crate::mailbox::Mailboxes;
+
+pub(crate) enum Signer {
+    /// A signature takes less time than waking another thread would.
+    Inline(Arc<Mailboxes>),
+    Slow(mpsc::Sender<(Part, SecretKey, Hash)>),
+}
+
+impl Signer {
+    pub fn new(delay: Duration, mailboxes: Arc<Mailboxes>) -> Result<Self, Error> {
+        let inline = Self::Inline(mailboxes);
+        if delay.is_zero() {
+            return Ok(inline);
+        }
+        let (sender, asked) = mpsc::channel();
+        let sign_all = move || {
+            for (part, key, digest) in asked {
+                thread::sleep(delay);
+                inline.sign(part, key, digest);
+            }
+        };
+        thread::Builder::new().name("signer".into()).spawn(sign_all).map_err(Error::Thread)?;
+        Ok(Self::Slow(sender))
+    }
+
+    pub fn sign(&self, part: Part, key: SecretKey, digest: Hash) {
+        match self {
+            Self::Inline(mailboxes) => mailboxes.tell(part, Input::Signed(key.sign(&digest))),
+            Self::Slow(sender) => sender.send((part, key, digest)).expect("the signer outlives the parts"),
+        }
+    }
+}

@@ -1,0 +1,68 @@
+//! Carries out what the machines ask, on the thread of the machine that asks.
+
+use std::sync::Arc;
+
+use keel_machine::{Action, Event, Input, Part, Peer};
+use keel_net::{Frame, Network};
+use keel_proof::ServerId;
+use keel_store::Store;
+use keel_wire::ring::ToRing;
+use keel_wire::{Lane, Message};
+
+use crate::mailbox::Mailboxes;
+use crate::signer::Signer;
+use crate::{Counters, Observe};
+
+pub(crate) struct World {
+    pub me: ServerId,
+    pub mailboxes: Arc<Mailboxes>,
+    pub network: Arc<Network>,
+    pub store: Arc<Store>,
+    pub signer: Signer,
+    pub counters: Counters,
+    pub observe: Option<Observe>,
+}
+
+impl World {
+    pub fn perform(&self, part: Part, action: Action) {
+        match action {
+            Action::Send(to, message) => self.send([to], &message),
+            Action::Broadcast(to, message) => self.send(to.into_iter().map(Peer::Server), &message),
+            Action::Tell(to, event) => {
+                if let Event::Directory(directory) = &event {
+                    self.network.set_directory(Arc::clone(directory));
+                }
+                self.mailboxes.tell(to, Input::Event(event));
+            }
+            Action::Write(write) => self.store.write(part, write),
+            Action::Sync(ticket) => self.store.sync(part, ticket),
+            Action::Checkpoint(ticket, snapshots) => self.store.checkpoint(part, ticket, snapshots),
+            Action::Sign(key, digest) => self.signer.sign(part, key, digest),
+            Action::Notice(notice) => {
+                self.counters.note(&notice);
+                self.observe.iter().for_each(|observe| observe(&notice));
+            }
+        }
+    }
+
+    fn send(&self, peers: impl IntoIterator<Item = Peer>, message: &Message) {
+        let (lane, mut encoded) = (message.lane(), None);
+        for to in peers {
+            if to == Peer::Server(self.me) {
+                if let Some(part) = Part::of(message) {
+                    self.mailboxes.tell(part, Input::Message(to, message.clone()));
+                }
+                continue;
+            }
+            match encoded.get_or_insert_with(|| Frame::new(message)) {
+                Some(frame) if self.network.send_frame(to, lane, frame.clone()) => {}
+                Some(_) => drop(self.counters.count("messages_dropped")),
+                None => drop(self.counters.count("messages_oversized")),
+            }
+            // A fellow member may need a batch from us at any moment, with no time for a handshake.
+            if let (Peer::Server(member), Message::Ring(ToRing::Pulse(_))) = (to, message) {
+                self.network.warm(member, Lane::Batches);
+            }
+        }
+    }
+}
