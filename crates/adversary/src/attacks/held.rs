@@ -1,0 +1,41 @@
+//! Messages that are kept back, and let go in the order in which they came.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use keel_machine::{Instant, Peer};
+use keel_wire::Message;
+
+use crate::scene::Scene;
+
+#[derive(Default)]
+pub(super) struct Held {
+    /// A change applies to the messages already held.
+    pub delay: Duration,
+    messages: VecDeque<(Instant, Peer, Message)>,
+}
+
+impl Held {
+    pub fn new(delay: Duration) -> Self {
+        Self { delay, messages: VecDeque::new() }
+    }
+
+    /// Counts an act, for a tactic that returns this in place of the message.
+    pub fn hold(&mut self, scene: &Scene, to: Peer, message: Message) -> Option<Message> {
+        self.messages.push_back((scene.now.instant, to, message));
+        scene.swallow()
+    }
+
+    pub fn release(&mut self, scene: &mut Scene, everything: bool) {
+        let (now, delay) = (scene.now.instant, self.delay);
+        while let Some((_, to, message)) =
+            self.messages.pop_front_if(|(at, ..)| everything || *at + delay <= now)
+        {
+            scene.send(to, message);
+        }
+    }
+
+    pub fn deadline(&self) -> Option<Instant> {
+        self.messages.front().map(|(at, ..)| *at + self.delay)
+    }
+}

@@ -1,0 +1,57 @@
+//! The attacks.
+
+mod equivocate;
+mod held;
+mod lie;
+mod mutate;
+mod replay_old;
+mod slow_leader;
+mod withhold;
+
+use keel_proof::RingId;
+use keel_wire::Message;
+use keel_wire::ring::{ToMember, ToRing, Update};
+
+use crate::Attack;
+use crate::scene::{Scene, Tactic};
+
+pub(crate) fn tactic(attack: Attack) -> Box<dyn Tactic> {
+    match attack {
+        Attack::Silent => Box::new(withhold::Silent),
+        Attack::Censor => Box::new(withhold::Censor),
+        Attack::Starve => Box::new(withhold::Starve),
+        Attack::FalseBusy => Box::new(withhold::FalseBusy),
+        Attack::SlowFeed { delay } => Box::new(withhold::SlowFeed::new(delay)),
+        Attack::SlowLeader { delay } => Box::new(slow_leader::SlowLeader::new(delay)),
+        Attack::Lie => Box::<lie::Lie>::default(),
+        Attack::Mutate => Box::new(mutate::Mutate),
+        Attack::Equivocate => Box::<equivocate::Equivocate>::default(),
+        Attack::ReplayOld => Box::<replay_old::ReplayOld>::default(),
+    }
+}
+
+fn between_members(message: &Message) -> Option<(RingId, &ToMember)> {
+    match message {
+        Message::Ring(ToRing::Member { ring, message, .. }) => Some((*ring, message)),
+        _ => None,
+    }
+}
+
+/// The update that a client submits, or that a member forwards.
+fn update_in(message: &Message) -> Option<(RingId, &Update)> {
+    match message {
+        Message::Ring(ToRing::Submit { asker, update }) => Some((asker.ring, update)),
+        Message::Ring(ToRing::Member { ring, message: ToMember::Forward(update), .. }) => {
+            Some((*ring, update))
+        }
+        _ => None,
+    }
+}
+
+/// Drops this server's complaints about a leader that it colludes with.
+fn shield_accomplice(scene: &Scene, message: Message) -> Option<Message> {
+    match between_members(&message) {
+        Some((ring, ToMember::Complain(_))) if scene.led_by_accomplice(ring) => scene.swallow(),
+        _ => Some(message),
+    }
+}

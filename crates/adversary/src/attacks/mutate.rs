@@ -1,0 +1,34 @@
+//! Blind changes to a message's bytes. Those that still decode are sent.
+
+use keel_machine::Peer;
+use keel_proof::{Blob, encode};
+use keel_wire::Message;
+
+use crate::dice::Dice;
+use crate::scene::{Scene, Tactic};
+
+/// Headers hold the numbers that code acts on, and content is most of the rest.
+const HEADER_BYTES: usize = 256;
+
+pub(super) struct Mutate;
+
+impl Tactic for Mutate {
+    fn outgoing(&mut self, scene: &mut Scene, _: Peer, message: Message) -> Option<Message> {
+        let mutant = scene.dice.one_in(4).then(|| mutated(scene.dice, &message)).flatten();
+        mutant.inspect(|_| scene.acted()).or(Some(message))
+    }
+}
+
+pub(super) fn mutated(dice: &mut Dice, message: &Message) -> Option<Message> {
+    let mut bytes = encode(message);
+    let reach = if dice.one_in(2) { bytes.len().min(HEADER_BYTES) } else { bytes.len() };
+    if dice.one_in(4) {
+        // The largest number that a field can hold finds overflows.
+        bytes.iter_mut().skip(dice.below(reach)).take(8).for_each(|byte| *byte = u8::MAX);
+    } else {
+        let mut start = Blob::from(bytes[..reach].to_vec());
+        dice.spoil(&mut start);
+        bytes[..reach].copy_from_slice(&start);
+    }
+    borsh::from_slice(&bytes).ok()
+}

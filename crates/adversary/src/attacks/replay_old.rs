@@ -1,0 +1,130 @@
+//! Everything that this attack sends is genuine, and out of date.
+//!
+//! - A reader gets the answer that someone got before, or one from the state at the start of the attack.
+//! - A server gets earlier messages in place of, or beside, new ones.
+//! - A leader is forwarded updates that it has ordered already.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use keel_machine::{Instant, Peer, Snapshot};
+use keel_proof::content::{ChunkId, Slice};
+use keel_proof::{Answer, Found, Hash, Query, RingId};
+use keel_wire::reply::Reply;
+use keel_wire::ring::{ToMember, ToRing, Update};
+use keel_wire::tree::{Read, ToTree};
+use keel_wire::{Message, Tag};
+
+use super::between_members;
+use super::held::Held;
+use crate::scene::{Scene, Tactic};
+
+const ANSWERS_KEPT: usize = 4096;
+const MESSAGES_KEPT: usize = 32;
+/// A staleness bound turns away what is very old. An answer this young needs the reader's memory.
+const SUBTLY_OLD: Duration = Duration::from_secs(3);
+
+pub(super) struct ReplayOld {
+    first_states: BTreeMap<RingId, Snapshot>,
+    /// The reads that the honest machine is answering, each with the hash of its question.
+    asked: BTreeMap<(Peer, Tag), Hash>,
+    answers: BTreeMap<Hash, (Instant, Reply)>,
+    messages: BTreeMap<Peer, Vec<Message>>,
+    updates: Held,
+}
+
+impl Default for ReplayOld {
+    fn default() -> Self {
+        Self {
+            first_states: BTreeMap::new(),
+            asked: BTreeMap::new(),
+            answers: BTreeMap::new(),
+            messages: BTreeMap::new(),
+            updates: Held::new(SUBTLY_OLD),
+        }
+    }
+}
+
+impl Tactic for ReplayOld {
+    fn incoming(&mut self, scene: &mut Scene, from: Peer, message: Message) -> Option<Message> {
+        if let Message::Tree(ToTree::Read(read)) = &message
+            && let Some(reply) = self.old_reply(scene, from, read)
+        {
+            scene.send(from, Message::Reply(read.tag, reply));
+            return scene.swallow();
+        }
+        if let Some((ring, ToMember::Propose { parcel, .. })) = between_members(&message)
+            && let (Some(entry), Some(content)) =
+                (parcel.block.batch.entries.first(), parcel.contents.first())
+        {
+            let again = ToMember::Forward(Update { entry: entry.clone(), content: content.clone() });
+            let epoch = parcel.block.head.epoch;
+            self.updates.hold(scene, from, Message::Ring(ToRing::Member { ring, epoch, message: again }));
+        }
+        Some(message)
+    }
+
+    fn outgoing(&mut self, scene: &mut Scene, to: Peer, message: Message) -> Option<Message> {
+        if let Message::Reply(tag, reply) = &message {
+            if let (Some(question), Reply::Answer { .. }) = (self.asked.remove(&(to, *tag)), reply) {
+                keep(&mut self.answers, question, (scene.now.instant, reply.clone()));
+            }
+            return Some(message);
+        }
+        let earlier = self.messages.entry(to).or_default();
+        if earlier.len() < MESSAGES_KEPT {
+            earlier.push(message.clone());
+            return Some(message);
+        }
+        let old = scene.dice.pick(earlier)?.clone();
+        scene.send(to, old);
+        scene.acted();
+        scene.dice.one_in(2).then_some(message)
+    }
+
+    fn release(&mut self, scene: &mut Scene, everything: bool) {
+        self.updates.release(scene, everything);
+    }
+
+    fn deadline(&self) -> Option<Instant> {
+        self.updates.deadline()
+    }
+}
+
+impl ReplayOld {
+    fn old_reply(&mut self, scene: &mut Scene, from: Peer, read: &Read) -> Option<Reply> {
+        let question = Hash::of("keel/adversary/question", &(&read.query, read.span));
+        let young = |(at, _): &&(Instant, Reply)| scene.now.instant.since(*at) < SUBTLY_OLD;
+        let remembered = self.answers.get(&question).filter(young).map(|(_, reply)| reply.clone());
+        let reply =
+            remembered.or_else(|| scene.dice.one_in(2).then(|| self.answer_as_at_first(scene, read))?);
+        if reply.is_none() {
+            keep(&mut self.asked, (from, read.tag), question);
+        }
+        reply
+    }
+
+    fn answer_as_at_first(&mut self, scene: &Scene, read: &Read) -> Option<Reply> {
+        let newest = scene.insider.snapshot(read.ring)?;
+        let old = self.first_states.entry(read.ring).or_insert_with(|| newest.clone());
+        let (found, proof) = old.state.prove(&old.certificate.head.range, &read.query).ok()?;
+        let slice = match (&read.query, found, read.span) {
+            (Query::Latest(key) | Query::Version(key, _), Found::Version(Some(version)), Some(span)) => {
+                let id = version.content.map(|content| ChunkId { project: key.project, hash: content.root });
+                let chunk = id.and_then(|id| scene.insider.context.disk.chunk(&id));
+                chunk.map(|chunk| Slice::cut(&chunk, span.start..span.end))
+            }
+            _ => None,
+        };
+        let successions = old.lineage.since(read.epoch).to_vec();
+        let answer = Answer { successions, certificate: old.certificate.clone().into_inner(), proof };
+        Some(Reply::Answer { answer, freshness: None, slice })
+    }
+}
+
+fn keep<K: Ord, V>(map: &mut BTreeMap<K, V>, key: K, value: V) {
+    if map.len() >= ANSWERS_KEPT {
+        map.pop_first();
+    }
+    map.insert(key, value);
+}

@@ -1,0 +1,97 @@
+//! Attacks that forge nothing. They leave things unsaid, or say them late.
+
+use std::time::Duration;
+
+use keel_machine::{Instant, Part, Peer};
+use keel_proof::PublicKey;
+use keel_wire::Message;
+use keel_wire::reply::{Declined, Reply};
+use keel_wire::ring::{ToMember, ToRing};
+use keel_wire::tree::ToTree;
+
+use super::held::Held;
+use super::{between_members, shield_accomplice, update_in};
+use crate::scene::{Scene, Tactic};
+
+pub(super) struct Silent;
+
+impl Tactic for Silent {
+    fn outgoing(&mut self, scene: &mut Scene, _: Peer, _: Message) -> Option<Message> {
+        scene.swallow()
+    }
+}
+
+pub(super) struct Censor;
+
+impl Tactic for Censor {
+    fn incoming(&mut self, scene: &mut Scene, _: Peer, message: Message) -> Option<Message> {
+        let user = match &message {
+            Message::Tree(ToTree::Read(read)) => Some(read.pass.user),
+            other => update_in(other).map(|(_, update)| update.entry.signed.request.author),
+        };
+        let unwelcome = |PublicKey([a, b, ..])| u16::from_le_bytes([a, b]) % 10 == 0;
+        if user.is_some_and(unwelcome) { scene.swallow() } else { Some(message) }
+    }
+
+    fn outgoing(&mut self, scene: &mut Scene, _: Peer, message: Message) -> Option<Message> {
+        shield_accomplice(scene, message)
+    }
+}
+
+/// Starving the f nearest victims hurts most, and still leaves a quorum to keep the leader in place.
+pub(super) struct Starve;
+
+impl Tactic for Starve {
+    fn outgoing(&mut self, scene: &mut Scene, to: Peer, message: Message) -> Option<Message> {
+        if let Some((ring, ToMember::Propose { .. } | ToMember::Fetched { .. })) = between_members(&message)
+            && scene.led_by_accomplice(ring)
+            && let Some(committee) = scene.insider.committee(ring)
+            && scene.victims(ring).iter().take(committee.faults()).any(|victim| Peer::Server(*victim) == to)
+        {
+            return scene.swallow();
+        }
+        shield_accomplice(scene, message)
+    }
+}
+
+pub(super) struct FalseBusy;
+
+impl Tactic for FalseBusy {
+    fn incoming(&mut self, scene: &mut Scene, from: Peer, message: Message) -> Option<Message> {
+        let tag = match &message {
+            Message::Ring(ToRing::Submit { asker, .. }) => asker.tag,
+            Message::Tree(ToTree::Read(read)) => read.tag,
+            Message::Ring(ToRing::Member { message: ToMember::Forward(_), .. }) => return scene.swallow(),
+            _ => return Some(message),
+        };
+        scene.send(from, Message::Reply(tag, Reply::Declined(Declined::Busy)));
+        scene.swallow()
+    }
+
+    fn outgoing(&mut self, scene: &mut Scene, _: Peer, message: Message) -> Option<Message> {
+        shield_accomplice(scene, message)
+    }
+}
+
+pub(super) struct SlowFeed(Held);
+
+impl SlowFeed {
+    pub fn new(delay: Duration) -> Self {
+        Self(Held::new(delay))
+    }
+}
+
+impl Tactic for SlowFeed {
+    fn outgoing(&mut self, scene: &mut Scene, to: Peer, message: Message) -> Option<Message> {
+        let feeds = scene.insider.part == Part::Tree && matches!(to, Peer::Server(_));
+        if feeds { self.0.hold(scene, to, message) } else { Some(message) }
+    }
+
+    fn release(&mut self, scene: &mut Scene, everything: bool) {
+        self.0.release(scene, everything);
+    }
+
+    fn deadline(&self) -> Option<Instant> {
+        self.0.deadline()
+    }
+}

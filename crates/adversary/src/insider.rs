@@ -1,0 +1,105 @@
+//! What an attacker learns by watching the honest machine: its keys, its rings, and who leads them.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+use keel_machine::{Action, Context, Event, Input, Notice, Part, Snapshot};
+use keel_proof::{Block, Claim, Committee, PublicKey, RingId, Seal, SecretKey, ServerId};
+use keel_wire::Message;
+use keel_wire::ring::{ToMember, ToRing};
+
+/// More than a leader ever has in flight.
+const PROPOSALS_KEPT: usize = 1024;
+
+pub(crate) struct Insider {
+    pub part: Part,
+    pub context: Context,
+    keys: BTreeMap<PublicKey, SecretKey>,
+    rings: BTreeMap<RingId, Ring>,
+}
+
+#[derive(Default)]
+struct Ring {
+    snapshot: Option<Snapshot>,
+    leader: Option<ServerId>,
+    /// Our own, above the snapshot, oldest first.
+    proposals: VecDeque<Arc<Block>>,
+}
+
+impl Insider {
+    pub fn new(part: Part, context: Context) -> Self {
+        Self { part, context, keys: BTreeMap::new(), rings: BTreeMap::new() }
+    }
+
+    pub fn watch_input(&mut self, input: &Input) {
+        match input {
+            Input::Event(Event::Certified { snapshot, .. }) => self.keep(snapshot),
+            Input::Event(Event::Directory(directory)) => self.context.directory = Arc::clone(directory),
+            _ => {}
+        }
+    }
+
+    pub fn watch_action(&mut self, action: &Action) {
+        match action {
+            Action::Sign(key, _) => drop(self.keys.entry(key.public()).or_insert_with(|| key.clone())),
+            Action::Tell(_, Event::Certified { snapshot, .. }) => self.keep(snapshot),
+            Action::Checkpoint(_, snapshots) => snapshots.iter().for_each(|snapshot| self.keep(snapshot)),
+            Action::Notice(Notice::View { ring, leader, .. }) => {
+                self.rings.entry(*ring).or_default().leader = Some(*leader);
+            }
+            Action::Send(_, message) | Action::Broadcast(_, message) => self.watch_proposal(message),
+            _ => {}
+        }
+    }
+
+    fn watch_proposal(&mut self, message: &Message) {
+        if let Message::Ring(ToRing::Member { ring, message: ToMember::Propose { parcel, .. }, .. }) = message
+        {
+            let proposals = &mut self.rings.entry(*ring).or_default().proposals;
+            proposals.push_back(Arc::clone(&parcel.block));
+            proposals.drain(..proposals.len().saturating_sub(PROPOSALS_KEPT));
+        }
+    }
+
+    fn keep(&mut self, snapshot: &Snapshot) {
+        let head = &snapshot.certificate.head;
+        let ring = self.rings.entry(head.ring).or_default();
+        if ring.snapshot.as_ref().is_none_or(|kept| kept.certificate.head.height < head.height) {
+            ring.proposals.retain(|block| block.head.height > head.height);
+            ring.snapshot = Some(snapshot.clone());
+        }
+    }
+
+    pub fn me(&self) -> ServerId {
+        self.context.me
+    }
+
+    pub fn snapshot(&self, ring: RingId) -> Option<&Snapshot> {
+        self.rings.get(&ring)?.snapshot.as_ref()
+    }
+
+    pub fn proposals(&self, ring: RingId) -> impl Iterator<Item = &Arc<Block>> {
+        self.rings.get(&ring).into_iter().flat_map(|ring| &ring.proposals)
+    }
+
+    pub fn committee(&self, ring: RingId) -> Option<&Arc<Committee>> {
+        let newest = self.snapshot(ring).map(|snapshot| snapshot.lineage.committee());
+        newest.or_else(|| self.context.directory.rings.get(&ring))
+    }
+
+    pub fn leader(&self, ring: RingId) -> Option<ServerId> {
+        let first = || self.committee(ring).map(|committee| committee.leader(committee.first_view).server);
+        self.rings.get(&ring).and_then(|ring| ring.leader).or_else(first)
+    }
+
+    pub fn leads(&self, ring: RingId) -> bool {
+        self.part == Part::Ring && self.leader(ring) == Some(self.me())
+    }
+
+    /// Under the real voting key, if this part has been seen to use it.
+    pub fn seal(&self, ring: RingId, claim: Claim) -> Option<Seal> {
+        let committee = self.committee(ring)?;
+        let key = self.keys.get(&committee.member(self.me()).ok()?.voting)?;
+        Some(Seal::alone(key, &committee.statement(claim)))
+    }
+}

@@ -1,0 +1,82 @@
+//! What an attack is given to work with, and the shape that every attack has.
+
+use keel_machine::{Instant, Now, Peer};
+use keel_proof::{RingId, ServerId};
+use keel_wire::Message;
+use keel_wire::ring::{ToMember, ToRing};
+
+use crate::dice::Dice;
+use crate::insider::Insider;
+use crate::{Campaign, Tally};
+
+/// Stands between the honest machine and the network. By default everything passes.
+pub(crate) trait Tactic: Send {
+    /// What the honest machine hears in place of this.
+    fn incoming(&mut self, _scene: &mut Scene, _from: Peer, message: Message) -> Option<Message> {
+        Some(message)
+    }
+
+    /// What the peer hears in place of this.
+    fn outgoing(&mut self, _scene: &mut Scene, _to: Peer, message: Message) -> Option<Message> {
+        Some(message)
+    }
+
+    /// Lets go of what it has held for long enough, or of everything once the campaign is over.
+    fn release(&mut self, _scene: &mut Scene, _everything: bool) {}
+
+    fn deadline(&self) -> Option<Instant> {
+        None
+    }
+}
+
+pub(crate) struct Scene<'a> {
+    pub now: Now,
+    pub insider: &'a Insider,
+    pub dice: &'a mut Dice,
+    pub campaign: &'a Campaign,
+    pub tally: &'a Tally,
+    pub own: &'a mut OwnMessages,
+}
+
+/// What attacks add to the traffic. No other attack sees it.
+#[derive(Default)]
+pub(crate) struct OwnMessages {
+    pub for_peers: Vec<(Peer, Message)>,
+    pub for_machine: Vec<(Peer, Message)>,
+}
+
+impl Scene<'_> {
+    pub fn acted(&self) {
+        self.tally.count();
+    }
+
+    /// Counts an act, for a tactic that returns this in place of a message.
+    pub fn swallow(&self) -> Option<Message> {
+        self.acted();
+        None
+    }
+
+    pub fn send(&mut self, to: Peer, message: Message) {
+        self.own.for_peers.push((to, message));
+    }
+
+    pub fn tell_member(&mut self, to: ServerId, ring: RingId, message: ToMember) {
+        if let Some(epoch) = self.insider.committee(ring).map(|committee| committee.epoch) {
+            self.send(Peer::Server(to), Message::Ring(ToRing::Member { ring, epoch, message }));
+        }
+    }
+
+    pub fn colludes(&self, server: ServerId) -> bool {
+        server == self.insider.me() || self.campaign.accomplices.contains(&server)
+    }
+
+    pub fn led_by_accomplice(&self, ring: RingId) -> bool {
+        self.insider.leader(ring).is_some_and(|leader| self.colludes(leader))
+    }
+
+    /// The members that are not in on it, nearest to the home first.
+    pub fn victims(&self, ring: RingId) -> Vec<ServerId> {
+        let members = self.insider.committee(ring).into_iter().flat_map(|committee| committee.servers());
+        members.filter(|server| !self.colludes(*server)).collect()
+    }
+}
