@@ -1,0 +1,20 @@
+//! A primary's part in its rings: chained, pipelined PBFT, with no IO and no clock.
+//!
+//! [`Primary`] is the machine. It holds one `seat` for each ring, and what the rings share: the vote
+//! log and the signer. A save reads forward through these files of `seat/`:
+//!
+//! `intake` → `propose` → `execute` → `vote` → `certify`
+//!
+//! The rest is for when that fails: `watch` and `view_change` replace a leader, `catch_up` fetches
+//! what a member missed, and `rejoin` brings one back after a restart or a lost disk.
+
+mod checkpoint;
+mod primary;
+mod record;
+mod sealer;
+mod seat;
+mod step;
+mod throughput;
+
+pub use primary::Primary;
+pub use record::first_record;

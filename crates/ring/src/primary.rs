@@ -1,0 +1,234 @@
+//! The machine: it hands each input to the right seat, and keeps the time for all of them.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use keel_machine::{Action, Context, Event, Input, Instant, Machine, Now, Peer, Recovered};
+use keel_proof::{Attestation, Claim, Hash, Receipt, RingId, Seal, SecretKey, ServerId};
+use keel_wire::Message;
+use keel_wire::reply::{Declined, Reply};
+use keel_wire::ring::{Progress, ToRing};
+use keel_wire::tree::ToTree;
+
+use crate::checkpoint::Checkpoints;
+use crate::record::Record;
+use crate::sealer::{Audience, Pledge, Sealer};
+use crate::seat::Seat;
+use crate::step::Step;
+use crate::throughput::Throughput;
+
+/// How often the timers are looked at.
+const TICK: Duration = Duration::from_millis(50);
+
+const PULSE: Duration = Duration::from_millis(100);
+
+/// A tick this late means that we were the slow one, and can blame nobody for the silence.
+const OWN_STALL: Duration = Duration::from_millis(150);
+
+pub struct Primary {
+    shared: Shared,
+    seats: BTreeMap<RingId, Seat>,
+    checkpoints: Checkpoints,
+    next_tick: Instant,
+    next_pulse: Instant,
+    /// A key was made at this start, and is not yet in the log.
+    key_is_new: bool,
+}
+
+struct Shared {
+    context: Context,
+    sealer: Sealer,
+    throughput: Throughput,
+}
+
+impl Shared {
+    fn step<'a>(&'a mut self, now: Now, out: &'a mut Vec<Action>) -> Step<'a> {
+        Step { now, context: &self.context, sealer: &mut self.sealer, throughput: &mut self.throughput, out }
+    }
+}
+
+impl Primary {
+    pub fn new(context: Context, recovered: &Recovered, now: Now) -> Self {
+        // A record that does not decode is damage, and a log with a hole in it is no log.
+        let records: Result<Vec<Record>, _> = recovered.records.iter().map(|bytes| borsh::from_slice(bytes)).collect();
+        let mut seed = None;
+        let mut logs = BTreeMap::<RingId, Vec<_>>::new();
+        for record in records.unwrap_or_default() {
+            match record {
+                Record::Key(key) => seed = Some(key),
+                Record::Seat(ring, record) => logs.entry(ring).or_default().push(record),
+            }
+        }
+        let key = SecretKey::from_seed(seed.unwrap_or(Hash::of("keel/voting-key/1", &context.entropy).0));
+        let mut primary = Self {
+            checkpoints: Checkpoints::new(now.instant, Hash::of("keel/phase", &context.entropy).0[0]),
+            shared: Shared { context, sealer: Sealer::new(key), throughput: Throughput::default() },
+            seats: BTreeMap::new(),
+            next_tick: now.instant,
+            next_pulse: now.instant,
+            key_is_new: seed.is_none(),
+        };
+        // Recovery only repeats what was done before, so its actions are dropped.
+        let mut repeated = Vec::new();
+        let step = &mut primary.shared.step(now, &mut repeated);
+        for snapshot in &recovered.snapshots {
+            let seat = Seat::new(step, snapshot.lineage.clone(), Some(snapshot));
+            primary.seats.insert(seat.ring(), seat);
+        }
+        open_founded_seats(&mut primary.seats, step);
+        for (ring, log) in logs {
+            if let Some(seat) = open_seat(&mut primary.seats, step, ring) {
+                seat.recover(step, log);
+            }
+        }
+        primary
+    }
+
+    fn on_message(&mut self, now: Now, from: Peer, message: ToRing, out: &mut Vec<Action>) {
+        let step = &mut self.shared.step(now, out);
+        match (from, message) {
+            (Peer::Client(link), ToRing::Submit { asker, .. } | ToRing::Await { asker, .. })
+                if !self.seats.contains_key(&asker.ring) =>
+            {
+                step.reply(link, asker.tag, Reply::Declined(Declined::NotHere(Vec::new())));
+            }
+            (Peer::Client(link), ToRing::Submit { asker, update }) => {
+                self.seats.entry(asker.ring).and_modify(|seat| seat.on_submit(step, link, asker, update));
+            }
+            (Peer::Client(link), ToRing::Await { asker, request, early }) => {
+                self.seats.entry(asker.ring).and_modify(|seat| seat.on_await(step, link, asker, request, early));
+            }
+            (Peer::Server(_), ToRing::Attest { ring, nonce }) => {
+                self.seats.entry(ring).and_modify(|seat| seat.attest(step, from, nonce));
+            }
+            (Peer::Server(server), ToRing::Member { ring, epoch, message }) => {
+                self.seats.entry(ring).and_modify(|seat| seat.on_member(step, server, epoch, message));
+            }
+            (Peer::Server(server), ToRing::Pulse(rings)) => {
+                // A pulse for a ring that we do not know of is how a wiped server finds its later seats.
+                for progress in rings {
+                    if let Some(seat) = open_seat(&mut self.seats, step, progress.ring) {
+                        seat.on_pulse(step, server, progress);
+                    }
+                }
+            }
+            _ => step.blame(from, keel_proof::Invalid::Malformed("a message from the wrong kind of peer")),
+        }
+    }
+
+    fn on_event(&mut self, now: Now, event: Event, out: &mut Vec<Action>) {
+        if let Event::Directory(directory) = &event {
+            self.shared.context.directory = directory.clone();
+        }
+        let step = &mut self.shared.step(now, out);
+        match event {
+            Event::Directory(_) => open_founded_seats(&mut self.seats, step),
+            Event::Copied(snapshot) => {
+                let ring = snapshot.certificate.head.ring;
+                self.seats.entry(ring).and_modify(|seat| seat.on_copied(step, &snapshot));
+            }
+            Event::Stored { to, tag, ring, project, content, expires } => {
+                let claim = Claim::Receipt { project, content, expires };
+                self.seats.entry(ring).and_modify(|seat| seat.vouch(step, claim, to, tag));
+            }
+            _ => {}
+        }
+    }
+
+    fn on_sealed(&mut self, now: Now, pledge: Pledge, seal: Seal, out: &mut Vec<Action>) {
+        let step = &mut self.shared.step(now, out);
+        let (server, ring, epoch) = (step.context.me, pledge.statement.ring, pledge.statement.epoch);
+        match (pledge.audience, pledge.statement.claim) {
+            (Audience::Members, claim) => {
+                self.seats.entry(ring).and_modify(|seat| seat.on_sealed(step, epoch, claim, seal));
+            }
+            (Audience::Asker(to, _), Claim::Fresh { nonce, position }) => {
+                let attestation = Attestation { server, position, seal };
+                step.out.push(Action::Send(to, Message::Tree(ToTree::Attested { ring, epoch, nonce, attestation })));
+            }
+            (Audience::Asker(to, tag), Claim::Receipt { expires, .. }) => {
+                let receipt = Receipt { server, epoch, expires, seal };
+                step.out.push(Action::Send(to, Message::Reply(tag, Reply::Receipt(receipt))));
+            }
+            (Audience::Asker(..), claim) => unreachable!("{claim:?} is for the members"),
+        }
+    }
+
+    fn tick(&mut self, now: Now, out: &mut Vec<Action>) {
+        let step = &mut self.shared.step(now, out);
+        let stalled = now.instant.since(self.next_tick) > OWN_STALL;
+        self.next_tick = now.instant + TICK;
+        for seat in self.seats.values_mut() {
+            seat.tick(step, stalled);
+        }
+        self.checkpoints.tick(step, &self.seats);
+        if self.next_pulse <= now.instant {
+            self.next_pulse = now.instant + PULSE;
+            let mut pulses = BTreeMap::<ServerId, Vec<Progress>>::new();
+            for seat in self.seats.values().filter(|seat| seat.is_member()) {
+                let progress = seat.progress(step);
+                seat.others().for_each(|server| pulses.entry(server).or_default().push(progress));
+            }
+            let send = |(server, rings)| Action::Send(Peer::Server(server), Message::Ring(ToRing::Pulse(rings)));
+            step.out.extend(pulses.into_iter().map(send));
+        }
+    }
+
+    fn log_new_key(&mut self, now: Now, out: &mut Vec<Action>) {
+        if std::mem::take(&mut self.key_is_new) {
+            let step = &mut self.shared.step(now, out);
+            step.log_key();
+            step.rare(RingId::CATALOG, "started without a vote log");
+        }
+    }
+}
+
+impl Machine for Primary {
+    fn handle(&mut self, now: Now, input: Input, out: &mut Vec<Action>) {
+        self.log_new_key(now, out);
+        match input {
+            Input::Message(from, Message::Ring(message)) => self.on_message(now, from, message, out),
+            Input::Message(..) => {}
+            Input::Gone(link) => self.seats.values_mut().for_each(|seat| seat.on_gone(link)),
+            Input::Event(event) => self.on_event(now, event, out),
+            Input::Synced(ticket) => self.shared.sealer.synced(ticket),
+            Input::Checkpointed(_) => self.checkpoints.stored(&mut self.shared.step(now, out)),
+            Input::Signed(signature) => {
+                for (pledge, seal) in self.shared.sealer.signed(signature) {
+                    self.on_sealed(now, pledge, seal, out);
+                }
+            }
+        }
+    }
+
+    fn poll(&mut self, now: Now, out: &mut Vec<Action>) {
+        self.log_new_key(now, out);
+        if self.next_tick <= now.instant {
+            self.tick(now, out);
+        }
+        let step = &mut self.shared.step(now, out);
+        for seat in self.seats.values_mut() {
+            seat.poll(step);
+        }
+        self.shared.sealer.poll(now.instant, out);
+    }
+
+    fn deadline(&self) -> Option<Instant> {
+        let seats = self.seats.values().filter_map(Seat::deadline);
+        seats.chain(self.shared.sealer.deadline()).chain([self.next_tick]).min()
+    }
+}
+
+fn open_seat<'a>(seats: &'a mut BTreeMap<RingId, Seat>, step: &mut Step, ring: RingId) -> Option<&'a mut Seat> {
+    if !seats.contains_key(&ring) {
+        seats.insert(ring, Seat::new(step, step.context.directory.lineage(ring)?, None));
+    }
+    seats.get_mut(&ring)
+}
+
+fn open_founded_seats(seats: &mut BTreeMap<RingId, Seat>, step: &mut Step) {
+    let context = step.context;
+    for committee in context.directory.rings.values().filter(|committee| committee.member(context.me).is_ok()) {
+        open_seat(seats, step, committee.ring);
+    }
+}

@@ -1,0 +1,108 @@
+//! The one way in which a voting key signs: sync, then seal everything that waits under one signature.
+//!
+//! A statement joins a seal only once what it vouches for is synced, because anyone who sees the
+//! signature can guess the other leaves. One signature is made at a time, for all rings together, so a
+//! slow signer costs latency and no throughput.
+
+use std::collections::VecDeque;
+use std::mem;
+use std::time::Duration;
+
+use keel_machine::{Action, Instant, Peer, Ticket};
+use keel_proof::{MerklePath, Seal, SecretKey, Signature, Statement, merkle_paths};
+use keel_wire::Tag;
+
+/// Every member, secondary and client checks each signature, so a busy server spaces them out.
+const SEAL_SPACING: Duration = Duration::from_millis(2);
+
+/// Bounds what strangers can queue behind a slow signer. Votes are never turned away.
+const WAITING_STATEMENTS: usize = 16 * 1024;
+
+pub(crate) struct Pledge {
+    pub statement: Statement,
+    pub audience: Audience,
+}
+
+#[derive(Clone, Copy)]
+pub(crate) enum Audience {
+    Members,
+    Asker(Peer, Tag),
+}
+
+pub(crate) struct Sealer {
+    key: SecretKey,
+    last_sync: Ticket,
+    unsynced: VecDeque<(Ticket, Pledge)>,
+    ready: Vec<Pledge>,
+    signing: Option<Vec<(Pledge, MerklePath)>>,
+    next_seal: Instant,
+}
+
+impl Sealer {
+    pub fn new(key: SecretKey) -> Self {
+        Self {
+            key,
+            last_sync: Ticket(0),
+            unsynced: VecDeque::new(),
+            ready: Vec::new(),
+            signing: None,
+            next_seal: Instant::default(),
+        }
+    }
+
+    pub fn key(&self) -> &SecretKey {
+        &self.key
+    }
+
+    /// Signs nothing more with the old key, and releases nothing that it is signing now.
+    pub fn replace_key(&mut self, key: SecretKey) {
+        self.key = key;
+        self.unsynced.clear();
+        self.ready.clear();
+        self.signing.iter_mut().for_each(Vec::clear);
+    }
+
+    /// Signs this for the members once everything written so far is synced.
+    pub fn after_sync(&mut self, statement: Statement) {
+        let pledge = Pledge { statement, audience: Audience::Members };
+        self.unsynced.push_back((Ticket(self.last_sync.0 + 1), pledge));
+    }
+
+    /// Signs a statement that rests on no unsynced write.
+    pub fn at_once(&mut self, statement: Statement, to: Peer, tag: Tag) {
+        if self.ready.len() < WAITING_STATEMENTS {
+            self.ready.push(Pledge { statement, audience: Audience::Asker(to, tag) });
+        }
+    }
+
+    pub fn synced(&mut self, synced: Ticket) {
+        let count = self.unsynced.partition_point(|(ticket, _)| *ticket <= synced);
+        self.ready.extend(self.unsynced.drain(..count).map(|(_, pledge)| pledge));
+    }
+
+    pub fn signed(&mut self, signature: Signature) -> Vec<(Pledge, Seal)> {
+        let sealed = self.signing.take().expect("a signature comes only when asked for");
+        sealed.into_iter().map(|(pledge, path)| (pledge, Seal { path, signature })).collect()
+    }
+
+    pub fn poll(&mut self, now: Instant, out: &mut Vec<Action>) {
+        if let Some(&(ticket, _)) = self.unsynced.back()
+            && ticket > self.last_sync
+        {
+            self.last_sync = ticket;
+            out.push(Action::Sync(ticket));
+        }
+        if self.deadline().is_some_and(|due| due <= now) {
+            let pledges = mem::take(&mut self.ready);
+            let leaves: Vec<_> = pledges.iter().map(|pledge| pledge.statement.digest()).collect();
+            let (root, paths) = merkle_paths(&leaves);
+            self.signing = Some(pledges.into_iter().zip(paths).collect());
+            self.next_seal = now + SEAL_SPACING;
+            out.push(Action::Sign(self.key.clone(), root));
+        }
+    }
+
+    pub fn deadline(&self) -> Option<Instant> {
+        (self.signing.is_none() && !self.ready.is_empty()).then_some(self.next_seal)
+    }
+}

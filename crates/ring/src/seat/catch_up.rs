@@ -1,0 +1,325 @@
+//! Getting what a member has missed, from any peer.
+//!
+//! Pulses say who is ahead, a `Standing` proves it, and blocks are fetched by hash from the newest
+//! back, so that each is checked by its child before it takes any memory. A member that is too far
+//! behind for that, or whose state is damaged, asks the tree for a copy of a whole state.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use keel_machine::{Action, Event, Instant, Part, Snapshot};
+use keel_proof::map::MissingNode;
+use keel_proof::{Certificate, Epoch, Hash, Height, Invalid, Quorum, ServerId, Verified};
+use keel_wire::ring::{Parcel, Standing, ToMember};
+
+use super::Seat;
+use super::chain::{Chain, RECENT, RECENT_BLOCKS};
+use super::orphans::parcel_bytes;
+use crate::step::Step;
+
+/// An answer to a fetch stops once it has this much.
+const FETCH_BYTES: usize = 2 * 1024 * 1024;
+
+/// Beyond the round trip.
+const FETCH_TIMEOUT: Duration = Duration::from_millis(500);
+
+/// What one peer may fetch from one ring, in bytes a microsecond, and how far it may run ahead of that.
+const SERVE_RATE: u64 = 64;
+const SERVE_BURST: Duration = Duration::from_millis(100);
+
+const INQUIRY_SPACING: Duration = Duration::from_millis(100);
+
+const COPY_REPEAT: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+pub(super) struct CatchUp {
+    /// The certificate that we are fetching the chain of. It stays until reached, or we would never arrive.
+    goal: Option<Verified<Certificate>>,
+    best: Option<Verified<Certificate>>,
+    /// What was missing at the last tick. It may only have been on its way.
+    noticed: Option<Wanted>,
+    fetch: Option<Fetch>,
+    /// Picks the peer to ask, nearest first.
+    turn: usize,
+    failures: usize,
+    inquiries: usize,
+    next_inquiry: Instant,
+    /// When to ask the tree again, while we wait for a copy.
+    copying: Option<Instant>,
+    damaged: bool,
+    served_until: BTreeMap<ServerId, Instant>,
+    /// A proposal came for a block that we held already.
+    pub revisit: bool,
+}
+
+#[derive(Clone, Copy)]
+struct Wanted {
+    hash: Hash,
+    vouched: bool,
+}
+
+struct Fetch {
+    wanted: Wanted,
+    from: ServerId,
+    until: Instant,
+}
+
+impl CatchUp {
+    pub fn aim_for(&mut self, certificate: Verified<Certificate>) {
+        self.goal.get_or_insert_with(|| certificate.clone());
+        if self.best.as_ref().is_none_or(|best| best.head.height < certificate.head.height) {
+            self.best = Some(certificate);
+        }
+    }
+
+    pub fn best(&self) -> Option<&Verified<Certificate>> {
+        self.best.as_ref()
+    }
+
+    /// A certificate whose chain is now held.
+    pub fn take_reached(&mut self, chain: &Chain) -> Option<Verified<Certificate>> {
+        self.best.take_if(|best| best.head.height <= chain.height());
+        if self.goal.as_ref().is_none_or(|goal| goal.head.height <= chain.height()) {
+            self.goal = self.best.clone();
+        }
+        let held = |certificate: &mut Verified<Certificate>| chain.holds(&certificate.head.hash());
+        let reached = self.best.take_if(held).or_else(|| self.goal.take_if(held))?;
+        self.goal = None;
+        self.failures = 0;
+        Some(reached)
+    }
+
+    pub fn is_copying(&self) -> bool {
+        self.copying.is_some()
+    }
+
+    pub fn is_damaged(&self) -> bool {
+        self.damaged
+    }
+}
+
+impl Seat {
+    pub(super) fn tick_catch_up(&mut self, step: &mut Step) {
+        self.orphans.drop_up_to(self.chain.height());
+        self.inquire_of_those_ahead(step);
+        if !self.is_member() {
+            return;
+        }
+        if self.catch_up.damaged || self.is_too_far_behind() {
+            self.ask_for_copy(step);
+        } else if self.catch_up.goal.is_none() {
+            self.catch_up.copying = None;
+        }
+        if self.catch_up.fetch.take_if(|fetch| fetch.until <= step.instant()).is_some() {
+            self.try_another_peer();
+        }
+        let noticed = std::mem::replace(&mut self.catch_up.noticed, None);
+        self.catch_up.noticed = self.wanted();
+        if let Some(wanted) = self.catch_up.noticed
+            && noticed.is_some_and(|noticed| self.first_missing(Height(u64::MAX), noticed.hash).is_some())
+        {
+            self.fetch(step, wanted);
+        }
+    }
+
+    fn inquire_of_those_ahead(&mut self, step: &mut Step) {
+        let ahead = self.peers.ahead_of(step.instant(), self.term.committee.epoch, self.highest_certified());
+        if !ahead.is_empty() && self.catch_up.next_inquiry <= step.instant() {
+            self.catch_up.next_inquiry = step.instant() + INQUIRY_SPACING;
+            self.catch_up.inquiries += 1;
+            self.send(step, ahead[self.catch_up.inquiries % ahead.len()], ToMember::Inquire { nonce: Hash::default() });
+        }
+    }
+
+    pub(super) fn on_inquire(&mut self, step: &mut Step, from: ServerId, epoch: Epoch, nonce: Hash) {
+        let standing = Standing {
+            nonce,
+            successions: self.lineage.since(epoch).to_vec(),
+            certificate: self.catch_up.best.as_ref().or(self.chain.certificate()).cloned().map(Verified::into_inner),
+            lock: self.term.lock.clone().map(Verified::into_inner),
+            your_votes: self.term.tally.highest_of(from),
+            your_view_change: self.term.changes.statement_of(from),
+        };
+        self.send(step, from, ToMember::Standing(Box::new(standing)));
+    }
+
+    pub(super) fn on_standing(&mut self, step: &mut Step, from: ServerId, epoch: Epoch, standing: Standing) -> Result<(), Invalid> {
+        self.follow(step, &standing.successions)?;
+        self.look_for_lost_votes(step, epoch, &standing);
+        for quorum in standing.certificate.map(|certificate| certificate.0).into_iter().chain(standing.lock) {
+            self.learn_unverified(step, quorum)?;
+        }
+        self.rejoin.answered(from, standing.nonce);
+        self.tick_rejoin(step);
+        Ok(())
+    }
+
+    pub(super) fn learn_unverified(&mut self, step: &mut Step, quorum: Arc<Quorum>) -> Result<(), Invalid> {
+        let unknown = Invalid::Epoch { expected: self.term.committee.epoch, found: quorum.head.epoch };
+        let committee = self.lineage.committee_at(quorum.head.epoch).ok_or(unknown)?;
+        let quorum = step.context.verifier.quorum(committee, quorum)?;
+        self.learn(step, &quorum);
+        Ok(())
+    }
+
+    /// Whether a prepared head may still matter, and we do not hold it.
+    pub(super) fn lacks_chain_of(&self, prepared: &Quorum) -> bool {
+        let superseded = self.chain.certificate().is_some_and(|certificate| {
+            (certificate.head.epoch, certificate.position()) >= (prepared.head.epoch, prepared.position())
+        });
+        !superseded && !self.chain.holds(&prepared.head.hash())
+    }
+
+    /// The block that we most need and do not have.
+    fn wanted(&self) -> Option<Wanted> {
+        let term = &self.term;
+        let choosing_base = term.promise.tip.is_none() && term.leader() == self.me;
+        let locks = term.lock.iter().chain(term.changes.locks_for(term.view()).filter(|_| choosing_base));
+        let prepared = locks.filter(|lock| self.lacks_chain_of(lock)).map(|lock| &lock.head);
+        let certified = self.catch_up.goal.iter().map(|goal| &goal.head);
+        let base = term.promise.tip.map(|tip| (tip.height, tip.hash));
+        let vouched = certified.chain(prepared).map(|head| (head.height, head.hash())).chain(base);
+        let seconded = term.tally.highest_seconded(term.view(), term.committee.faults());
+        let proposed = term.proposed.last_key_value().map(|(height, hash)| (*height, *hash));
+        let mut all = vouched.map(|head| (head, true)).chain(seconded.into_iter().chain(proposed).map(|head| (head, false)));
+        all.find_map(|((height, hash), vouched)| Some(Wanted { hash: self.first_missing(height, hash)?, vouched }))
+    }
+
+    fn first_missing(&self, height: Height, hash: Hash) -> Option<Hash> {
+        let (height, hash) = self.orphans.first_absent((height, hash));
+        (height > self.chain.height() && self.chain.block(&hash).is_none() && !self.chain.holds(&hash)).then_some(hash)
+    }
+
+    fn fetch(&mut self, step: &mut Step, wanted: Wanted) {
+        if self.catch_up.fetch.is_some() || self.catch_up.damaged || self.is_out_of_reach() {
+            return;
+        }
+        let mut peers: Vec<_> = self.others().filter(|server| self.peers.is_alive(step.instant(), *server)).collect();
+        peers.sort_by_key(|server| self.delay_to(step, *server));
+        let Some(&from) = peers.get(self.catch_up.turn % peers.len().max(1)) else { return };
+        let until = step.instant() + self.delay_to(step, from) * 2 + FETCH_TIMEOUT;
+        self.catch_up.fetch = Some(Fetch { wanted, from, until });
+        // What we hold above the final head is most likely on the same chain, so try that first.
+        let highest_held = self.chain.candidates().map(|held| held.block.head.height).max();
+        let above = highest_held.filter(|_| self.catch_up.failures == 0).unwrap_or(self.chain.height());
+        self.send(step, from, ToMember::Fetch { head: wanted.hash, above });
+    }
+
+    fn try_another_peer(&mut self) {
+        self.catch_up.turn += 1;
+        self.catch_up.failures += 1;
+    }
+
+    pub(super) fn on_fetch(&mut self, step: &mut Step, from: ServerId, head: Hash, above: Height) {
+        let served_until = self.catch_up.served_until.get(&from).copied().unwrap_or_default().max(step.instant());
+        if served_until.since(step.instant()) > SERVE_BURST {
+            return;
+        }
+        let (mut parcels, mut bytes, mut next) = (Vec::new(), 0, head);
+        while bytes < FETCH_BYTES
+            && let Some(block) = self.chain.block(&next).filter(|block| parcels.is_empty() || block.head.height > above)
+        {
+            let parcel = self.parcel(step, block);
+            bytes += parcel_bytes(&parcel);
+            next = block.head.parent;
+            parcels.push(parcel);
+        }
+        self.catch_up.served_until.insert(from, served_until + Duration::from_micros(bytes as u64 / SERVE_RATE));
+        self.send(step, from, ToMember::Fetched { head, parcels });
+    }
+
+    pub(super) fn on_fetched(&mut self, step: &mut Step, from: ServerId, head: Hash, parcels: Vec<Parcel>) -> Result<(), Invalid> {
+        let Some(fetch) = self.catch_up.fetch.take_if(|fetch| fetch.from == from && fetch.wanted.hash == head) else {
+            return Ok(());
+        };
+        let (mut next, mut bytes, count) = (head, 0, parcels.len());
+        for parcel in parcels {
+            if parcel.block.head.hash() != next {
+                self.try_another_peer();
+                return Err(Invalid::Malformed("fetched blocks that are not the chain asked for"));
+            }
+            if self.orphans.is_full() {
+                self.ask_for_copy(step);
+            }
+            bytes += parcel_bytes(&parcel);
+            let hash = std::mem::replace(&mut next, parcel.block.head.parent);
+            self.receive(hash, parcel, fetch.wanted.vouched);
+        }
+        step.rare(self.ring(), "fetched blocks");
+        // A peer that feeds us drop by drop is as good as none.
+        if count == 0 || bytes < FETCH_BYTES && self.first_missing(Height(u64::MAX), next).is_some() {
+            self.try_another_peer();
+        }
+        if let Some(wanted) = self.wanted().filter(|_| count > 0) {
+            self.fetch(step, wanted);
+        }
+        Ok(())
+    }
+
+    /// A peer gave us a block whose batch or content was wrong.
+    pub(super) fn on_bad_block(&mut self, step: &mut Step) {
+        step.rare(self.ring(), "fetched an invalid block");
+        self.try_another_peer();
+    }
+
+    /// Whether the blocks that we lack are older than any peer keeps.
+    fn is_out_of_reach(&self) -> bool {
+        let last = &self.chain.last().head;
+        self.catch_up.best.as_ref().is_some_and(|best| {
+            best.head.time.since(last.time) > RECENT && best.head.height.0 > last.height.0 + RECENT_BLOCKS as u64
+        })
+    }
+
+    fn is_too_far_behind(&self) -> bool {
+        self.is_out_of_reach() || self.catch_up.goal.is_some() && self.catch_up.failures >= self.term.committee.members.len()
+    }
+
+    pub(super) fn on_damage(&mut self, step: &mut Step, _: MissingNode) {
+        step.rare(self.ring(), "found its state damaged");
+        self.catch_up.damaged = true;
+        self.term.lead = None;
+        self.ask_for_copy(step);
+    }
+
+    fn ask_for_copy(&mut self, step: &mut Step) {
+        if self.catch_up.copying.is_none_or(|due| due <= step.instant()) {
+            self.catch_up.copying = Some(step.instant() + COPY_REPEAT);
+            let behind = Event::Behind { lineage: self.lineage.clone(), damaged: self.catch_up.damaged };
+            step.out.push(Action::Tell(Part::Tree, behind));
+        }
+    }
+
+    pub fn on_copied(&mut self, step: &mut Step, snapshot: &Snapshot) {
+        self.catch_up.copying = None;
+        self.catch_up.failures = 0;
+        let height = snapshot.certificate.head.height;
+        if height < self.chain.height() || height == self.chain.height() && !self.catch_up.damaged {
+            return;
+        }
+        step.rare(self.ring(), "caught up by a copy");
+        // The candidates were built on the old state. They may be prepared, so they are executed again.
+        let candidates = self.chain.take_candidates();
+        self.catch_up.damaged = false;
+        self.chain.jump_to(snapshot);
+        self.orphans.parent_is_held(snapshot.certificate.head.hash());
+        for block in candidates {
+            self.receive(block.head.hash(), self.parcel(step, &block), true);
+        }
+        self.moved_on(step);
+        self.follow(step, snapshot.lineage.since(self.term.committee.epoch)).expect("a lineage is verified");
+        self.learn(step, &snapshot.certificate.as_quorum());
+        self.finalize_known(step);
+        self.settle_all(step);
+        self.publish(step, Vec::new());
+    }
+
+    /// Looks up every waiting request, after a jump over the blocks that would have settled them.
+    pub(super) fn settle_all(&mut self, step: &mut Step) {
+        for request in self.pool.keys().into_iter().chain(self.waiters.requests()) {
+            if self.is_decided(&request) {
+                self.settle(step, request);
+            }
+        }
+    }
+}

@@ -1,0 +1,140 @@
+//! Step 5. A certificate makes its head and every ancestor final, and the waiting clients are answered.
+//!
+//! If the head is a handover, the next epoch begins.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use keel_machine::{Action, Event, Part};
+use keel_proof::{Answer, Block, Certificate, Height, Invalid, Query, RequestKey, Succession, Verified};
+use keel_wire::reply::Reply;
+use keel_wire::ring::Vote;
+
+use super::waiters::Waiter;
+use super::{Seat, Term};
+use crate::record::{SeatRecord, Tip};
+use crate::step::Step;
+
+/// A certificate can be had again from the others, so not every one is logged.
+const LOG_SPACING: Duration = Duration::from_millis(100);
+
+impl Seat {
+    pub(super) fn on_certificate(&mut self, step: &mut Step, certificate: Verified<Certificate>, logged: bool) {
+        if certificate.head.height <= self.chain.height() {
+            return;
+        }
+        if self.chain.holds(&certificate.head.hash()) {
+            self.finalize(step, &certificate, logged);
+        } else {
+            self.catch_up.aim_for(certificate);
+        }
+    }
+
+    /// Applies the certificates that came before their blocks.
+    pub(super) fn finalize_known(&mut self, step: &mut Step) {
+        while let Some(certificate) = self.catch_up.take_reached(&self.chain) {
+            self.finalize(step, &certificate, false);
+        }
+    }
+
+    pub(super) fn highest_certified(&self) -> Height {
+        self.catch_up.best().map_or(Height(0), |best| best.head.height).max(self.chain.height())
+    }
+
+    fn finalize(&mut self, step: &mut Step, certificate: &Verified<Certificate>, logged: bool) {
+        let before = self.chain.last().head.time;
+        let finals = self.chain.finalize(certificate);
+        if finals.is_empty() {
+            return step.rare(self.ring(), "saw a certificate on a fork");
+        }
+        let period = |time: keel_proof::Time| u128::from(time.0) / LOG_SPACING.as_micros();
+        if !logged && period(before) != period(certificate.head.time) {
+            step.log(self.ring(), SeatRecord::Quorum(Arc::clone(&certificate.0)));
+        }
+        self.moved_on(step);
+        let successors = self.chain.last().successors.clone();
+        if !successors.is_empty() {
+            let handover = Succession::Handover { certificate: certificate.clone().into_inner(), successors };
+            self.follow(step, &[handover]).expect("we executed this handover, and verified its certificate");
+        }
+        for held in &finals {
+            step.throughput.count(step.now.instant, held.executed.outcomes.len(), held.content_bytes);
+            for (request, _) in &held.executed.outcomes {
+                self.settle(step, *request);
+            }
+        }
+        self.publish(step, finals.into_iter().map(|held| held.block).collect());
+    }
+
+    /// Drops what the final head has passed.
+    pub(super) fn moved_on(&mut self, step: &mut Step) {
+        let height = self.chain.height();
+        self.term.tally.drop_up_to(height);
+        self.term.proposed = self.term.proposed.split_off(&height.next());
+        self.term.lead.iter_mut().for_each(|lead| lead.certified(height));
+        self.watch.certified(step.instant());
+    }
+
+    /// A request has its outcome.
+    pub(super) fn settle(&mut self, step: &mut Step, request: RequestKey) {
+        self.pool.remove(&request);
+        if self.rejoin.is_done() {
+            let waiters = self.waiters.take(&request);
+            self.answer(step, request, &waiters);
+        }
+    }
+
+    /// Tells the rest of the server of the final state, once we are fit to answer for it.
+    pub(super) fn publish(&self, step: &mut Step, blocks: Vec<Arc<Block>>) {
+        if let Some(snapshot) = self.snapshot().filter(|_| self.rejoin.is_done()) {
+            let event = Event::Certified { snapshot, blocks };
+            step.out.push(Action::Tell(Part::Tree, event.clone()));
+            step.out.push(Action::Tell(Part::Depot, event));
+        }
+    }
+
+    pub(super) fn answer(&self, step: &mut Step, request: RequestKey, waiters: &[Waiter]) {
+        let Some(certificate) = self.chain.certificate().filter(|_| !waiters.is_empty()) else { return };
+        let Ok((_, proof)) = self.chain.last().state.prove(&certificate.head.range, &Query::Outcome(request)) else { return };
+        for waiter in waiters {
+            let successions = self.lineage.since(waiter.asker.epoch).to_vec();
+            let answer = Answer { successions, certificate: certificate.clone().into_inner(), proof: proof.clone() };
+            step.reply(waiter.link, waiter.asker.tag, Reply::Answer { answer, freshness: None, slice: None });
+        }
+    }
+
+    /// Saves a client with no member nearby the detour of its certificate through one.
+    pub(super) fn show_vote_to_clients(&self, step: &mut Step, vote: &Vote) {
+        let Some(executed) = self.chain.executed(&vote.ballot.head) else { return };
+        for (request, _) in &executed.outcomes {
+            for waiter in self.waiters.of(request).iter().filter(|waiter| waiter.early) {
+                let Ok((_, proof)) = executed.state.prove(&executed.head.range, &Query::Outcome(*request)) else { return };
+                let (view, head) = (vote.ballot.position.view, Box::new(executed.head.clone()));
+                step.reply(waiter.link, waiter.asker.tag, Reply::Vote { view, head, seal: vote.seal.clone(), proof });
+            }
+        }
+    }
+
+    /// Enters the newest epoch that these successions prove.
+    pub(super) fn follow(&mut self, step: &mut Step, successions: &[Succession]) -> Result<(), Invalid> {
+        let old = self.term.committee.epoch;
+        let verdict = self.lineage.extend(&step.context.verifier, successions);
+        let new = self.lineage.since(old).to_vec();
+        let Some(last) = new.last() else { return verdict };
+        step.rare(self.ring(), "entered a new epoch");
+        for succession in &new {
+            step.log(self.ring(), SeatRecord::Succession(succession.clone()));
+        }
+        let (led, start) = (self.term.leader() == self.me, Tip::from(last.last_head()));
+        let ended = std::mem::replace(&mut self.term, Term::new(Arc::clone(self.lineage.committee()), start));
+        self.watch.forget_complaints();
+        self.watch.led = led;
+        self.begin_view(step, start, true);
+        let Succession::Handover { certificate, .. } = last;
+        self.learn_unverified(step, Arc::clone(&certificate.0))?;
+        for (from, message) in ended.early {
+            self.on_member(step, from, old.next(), message);
+        }
+        verdict
+    }
+}

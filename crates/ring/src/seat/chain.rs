@@ -1,0 +1,159 @@
+//! The blocks that a member holds: the final head, the candidates above it, and the recent past.
+//!
+//! To hold a block is to have executed it and all its ancestors, and logged them with their content.
+//! A candidate is dropped only when a certificate has passed its height, since any prepared one may
+//! become the base of a view.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use keel_machine::Snapshot;
+use keel_proof::{Block, Certificate, Hash, Height, Verified};
+use keel_rules::Executed;
+
+use crate::record::Tip;
+
+/// How far a member may fall behind and still catch up by blocks.
+pub(super) const RECENT: Duration = Duration::from_secs(15);
+
+/// Kept however old, for a member that missed the last moments before an outage.
+pub(super) const RECENT_BLOCKS: usize = 64;
+
+/// Bounds the memory of a very busy ring's past.
+const RECENT_ENTRIES: usize = 100_000;
+
+pub(super) struct Held {
+    pub block: Arc<Block>,
+    pub executed: Executed,
+    pub content_bytes: usize,
+}
+
+pub(super) struct Chain {
+    last: Executed,
+    last_hash: Hash,
+    /// `None` at genesis.
+    certificate: Option<Verified<Certificate>>,
+    candidates: BTreeMap<Hash, Held>,
+    recent: BTreeMap<Hash, Arc<Block>>,
+    recent_order: VecDeque<Hash>,
+    recent_entries: usize,
+}
+
+impl Chain {
+    pub fn new(genesis: Executed) -> Self {
+        Self {
+            last_hash: genesis.head.hash(),
+            last: genesis,
+            certificate: None,
+            candidates: BTreeMap::new(),
+            recent: BTreeMap::new(),
+            recent_order: VecDeque::new(),
+            recent_entries: 0,
+        }
+    }
+
+    /// The final head and its state.
+    pub fn last(&self) -> &Executed {
+        &self.last
+    }
+
+    pub fn height(&self) -> Height {
+        self.last.head.height
+    }
+
+    pub fn certificate(&self) -> Option<&Verified<Certificate>> {
+        self.certificate.as_ref()
+    }
+
+    /// The final head, or a candidate.
+    pub fn executed(&self, hash: &Hash) -> Option<&Executed> {
+        if *hash == self.last_hash { Some(&self.last) } else { self.candidates.get(hash).map(|held| &held.executed) }
+    }
+
+    pub fn holds(&self, hash: &Hash) -> bool {
+        self.executed(hash).is_some()
+    }
+
+    /// A candidate, or a block of the recent past.
+    pub fn block(&self, hash: &Hash) -> Option<&Arc<Block>> {
+        self.candidates.get(hash).map(|held| &held.block).or_else(|| self.recent.get(hash))
+    }
+
+    pub fn candidates(&self) -> impl Iterator<Item = &Held> {
+        self.candidates.values()
+    }
+
+    pub fn hold(&mut self, hash: Hash, held: Held) {
+        assert!(self.holds(&held.block.head.parent), "a block is held only above its parent");
+        self.candidates.insert(hash, held);
+    }
+
+    /// Whether `hash` is held, and is `ancestor` or descends from it.
+    pub fn descends(&self, mut hash: Hash, ancestor: Tip) -> bool {
+        while let Some(Executed { head, .. }) = self.executed(&hash) {
+            if head.height <= ancestor.height {
+                return hash == ancestor.hash;
+            }
+            if head.parent == ancestor.hash {
+                return true;
+            }
+            hash = head.parent;
+        }
+        false
+    }
+
+    /// Makes a certified candidate and its ancestors final, and returns them, oldest first. Returns
+    /// nothing if it is not a candidate that descends from the final head.
+    pub fn finalize(&mut self, certificate: &Verified<Certificate>) -> Vec<Held> {
+        let target = certificate.head.hash();
+        let last = Tip { height: self.height(), hash: self.last_hash };
+        if target == last.hash || !self.descends(target, last) {
+            return Vec::new();
+        }
+        let mut path = Vec::new();
+        let mut hash = target;
+        while let Some(held) = self.candidates.remove(&hash) {
+            let parent = held.block.head.parent;
+            path.push((hash, held));
+            hash = parent;
+        }
+        self.move_to(path[0].1.executed.clone(), certificate);
+        path.into_iter().rev().map(|(hash, held)| self.remember(hash, held)).collect()
+    }
+
+    /// Takes a state from a checkpoint or a copy as final.
+    pub fn jump_to(&mut self, snapshot: &Snapshot) {
+        let (head, state) = (snapshot.certificate.head.clone(), snapshot.state.clone());
+        self.move_to(Executed { head, state, outcomes: Vec::new(), successors: Vec::new() }, &snapshot.certificate);
+    }
+
+    /// Hands over the candidates' blocks, because their states can no longer be read.
+    pub fn take_candidates(&mut self) -> Vec<Arc<Block>> {
+        std::mem::take(&mut self.candidates).into_values().map(|held| held.block).collect()
+    }
+
+    fn move_to(&mut self, last: Executed, certificate: &Verified<Certificate>) {
+        self.candidates.retain(|_, held| held.block.head.height > last.head.height);
+        self.last_hash = last.head.hash();
+        self.last = last;
+        self.certificate = Some(certificate.clone());
+    }
+
+    fn remember(&mut self, hash: Hash, held: Held) -> Held {
+        if self.recent.insert(hash, Arc::clone(&held.block)).is_none() {
+            self.recent_entries += held.block.batch.entries.len();
+            self.recent_order.push_back(hash);
+        }
+        while self.recent_order.len() > RECENT_BLOCKS {
+            let oldest = &self.recent[&self.recent_order[0]];
+            if self.last.head.time.since(oldest.head.time) <= RECENT && self.recent_entries <= RECENT_ENTRIES {
+                break;
+            }
+            self.recent_entries -= oldest.batch.entries.len();
+            self.recent.remove(&self.recent_order[0]);
+            self.recent_order.pop_front();
+        }
+        held
+    }
+}

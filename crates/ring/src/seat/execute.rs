@@ -1,0 +1,139 @@
+//! Step 2, execute. A member checks a block's requests and content, finds the same root, and logs it.
+//!
+//! Proposed and fetched blocks take the same road: they wait as orphans until their parent is held.
+
+use keel_machine::{Action, Peer, Write};
+use keel_proof::content::{ChunkId, Content};
+use keel_proof::{Blob, Block, Hash, Invalid, Outcome, ServerId, View};
+use keel_rules::{Error, Executed};
+use keel_wire::ring::Parcel;
+
+use super::chain::Held;
+use super::orphans::Orphan;
+use super::{Seat, WINDOW, rules};
+use crate::record::SeatRecord;
+use crate::step::Step;
+
+/// Catching up stops after this many entries and blocks, to let the server's other rings run.
+const WORK_PER_POLL: usize = 256;
+
+/// Bounds the memory that a leader can fill with blocks that never become final.
+const CANDIDATE_ENTRIES: usize = 128 * 1024;
+
+impl Seat {
+    pub(super) fn on_propose(&mut self, from: ServerId, view: View, parcel: Parcel) -> Result<(), Invalid> {
+        if self.term.committee.leader(view).server != from || parcel.block.batch.view != view {
+            return Err(Invalid::Malformed("a proposal from a member that does not lead its view"));
+        }
+        let head = &parcel.block.head;
+        if head.epoch != self.term.committee.epoch {
+            return Err(Invalid::Epoch { expected: self.term.committee.epoch, found: head.epoch });
+        }
+        if view != self.term.view() || head.height <= self.chain.height() || !self.is_within_reach(head.height) {
+            return Ok(());
+        }
+        let in_view = self.chain.candidates().filter(|held| held.block.batch.view == view);
+        if in_view.map(|held| held.block.batch.entries.len()).sum::<usize>() > CANDIDATE_ENTRIES {
+            return Ok(());
+        }
+        let hash = head.hash();
+        if !self.note_proposal(head.height, hash) {
+            return Err(Invalid::Malformed("two proposals for one height"));
+        }
+        self.receive(hash, parcel, false);
+        Ok(())
+    }
+
+    /// Whether this height could be in flight, going by the highest certificate that we know of.
+    pub(super) fn is_within_reach(&self, height: keel_proof::Height) -> bool {
+        height.0 <= self.highest_certified().0.saturating_add(2 * WINDOW)
+    }
+
+    pub(super) fn receive(&mut self, hash: Hash, parcel: Parcel, vouched: bool) {
+        if self.chain.holds(&hash) {
+            self.catch_up.revisit = true;
+        } else if parcel.block.head.height > self.chain.height() {
+            let parent_is_held = self.chain.holds(&parcel.block.head.parent);
+            self.orphans.insert(hash, parcel, vouched, parent_is_held);
+        }
+    }
+
+    pub(super) fn execute_ready(&mut self, step: &mut Step) {
+        if std::mem::take(&mut self.catch_up.revisit) {
+            self.prepare(step);
+        }
+        let mut work = 0;
+        while work < WORK_PER_POLL
+            && let Some((hash, orphan)) = self.orphans.take_ready()
+        {
+            work += 1 + orphan.parcel.block.batch.entries.len();
+            let checked = self.execute(step, &orphan.parcel.block, orphan.vouched).map(|executed| {
+                executed.and_then(|executed| check_contents(&orphan, &executed).map(|()| executed).map_err(Error::from))
+            });
+            match checked {
+                Some(Ok(executed)) => self.hold(step, hash, orphan.parcel, executed),
+                Some(Err(Error::Invalid(why))) if !orphan.vouched && orphan.parcel.block.batch.view == self.term.view() => {
+                    step.blame(Peer::Server(self.term.leader()), why);
+                }
+                Some(Err(Error::Invalid(_))) => self.on_bad_block(step),
+                Some(Err(Error::Missing(missing))) => self.on_damage(step, missing),
+                None => {}
+            }
+        }
+    }
+
+    /// `None` if the block cannot be executed here and now.
+    pub(super) fn execute(&self, step: &Step, block: &Block, vouched: bool) -> Option<Result<Executed, Error>> {
+        let parent = self.chain.executed(&block.head.parent).filter(|_| !self.catch_up.is_damaged())?;
+        let rules = rules(step, self.lineage.committee_at(block.head.epoch)?);
+        Some(if vouched { rules.replay(&parent.head, &parent.state, block) } else { rules.check(&parent.head, &parent.state, block) })
+    }
+
+    /// Logs an executed block with its content, and acts on whatever was waiting for it.
+    pub(super) fn hold(&mut self, step: &mut Step, hash: Hash, parcel: Parcel, executed: Executed) {
+        let Parcel { block, contents } = parcel;
+        let mut content_bytes = 0;
+        for (index, chunk, _) in saved_inline(&block, &executed) {
+            content_bytes += contents[index].len();
+            step.out.push(Action::Write(Write::Chunk(chunk, contents[index].clone())));
+        }
+        step.log(self.ring(), SeatRecord::Block(block.clone()));
+        if block.batch.view == self.term.view() {
+            for (request, _) in &executed.outcomes {
+                self.pool.get_mut(request).into_iter().for_each(|pending| pending.proposed = true);
+            }
+        }
+        let height = block.head.height;
+        self.chain.hold(hash, Held { block, executed, content_bytes });
+        self.orphans.parent_is_held(hash);
+        self.prepare(step);
+        self.count_votes_at(step, height, hash);
+        self.finalize_known(step);
+    }
+
+    /// A block with its content read back from the disk. What was not saved is left empty.
+    pub(super) fn parcel(&self, step: &Step, block: &std::sync::Arc<Block>) -> Parcel {
+        let content = |entry: &keel_proof::Entry| -> Option<Blob> {
+            let request = &entry.signed.request;
+            step.context.disk.chunk(&ChunkId { project: request.key.project, hash: request.inline_content()?.root })
+        };
+        let contents = block.batch.entries.iter().map(|entry| content(entry).unwrap_or_default()).collect();
+        Parcel { block: block.clone(), contents }
+    }
+}
+
+/// The content that must ride with a block: its entry's index, its chunk, and what the request says of it.
+pub(super) fn saved_inline<'a>(block: &'a Block, executed: &'a Executed) -> impl Iterator<Item = (usize, ChunkId, Content)> + 'a {
+    block.batch.entries.iter().zip(&executed.outcomes).enumerate().filter_map(|(index, (entry, (_, outcome)))| {
+        let request = &entry.signed.request;
+        let content = request.inline_content().filter(|_| matches!(outcome, Outcome::Saved(_)))?;
+        Some((index, ChunkId { project: request.key.project, hash: content.root }, content))
+    })
+}
+
+fn check_contents(orphan: &Orphan, executed: &Executed) -> Result<(), Invalid> {
+    let Parcel { block, contents } = &orphan.parcel;
+    let whole = saved_inline(block, executed)
+        .all(|(index, _, content)| contents.get(index).is_some_and(|bytes| Content::of_chunk(bytes) == content));
+    if whole { Ok(()) } else { Err(Invalid::Content) }
+}

@@ -1,0 +1,154 @@
+//! Taking in clients' requests.
+//!
+//! A request that already has an outcome gets that outcome. Any other valid one goes to the leader's
+//! queue, or is forwarded to the leader, whose clock then starts.
+
+use std::time::Duration;
+
+use keel_machine::Link;
+use keel_proof::limits::{CLOCK_TOLERANCE, REQUEST_LIFETIME};
+use keel_proof::{Hash, Invalid, Op, Request, RequestKey, Right};
+use keel_wire::reply::{Declined, Reply};
+use keel_wire::ring::{Asker, ToMember, Update};
+
+use super::Seat;
+use super::pool::GUARANTEED;
+use super::waiters::Waiter;
+use crate::step::Step;
+
+/// Clients have mostly shown a new leader what they showed us. So we forward it only if, after a round
+/// trip and this much more, it has not been proposed.
+const NEW_LEADER_GRACE: Duration = Duration::from_millis(50);
+
+impl Seat {
+    pub fn on_submit(&mut self, step: &mut Step, link: Link, asker: Asker, update: Update) {
+        let request = update.entry.signed.request.request_key();
+        if self.wait(step, request, Waiter { link, asker, early: false })
+            && let Err(declined) = self.take_in(step, request, update)
+        {
+            step.reply(link, asker.tag, Reply::Declined(declined));
+        }
+    }
+
+    pub fn on_await(&mut self, step: &mut Step, link: Link, asker: Asker, request: RequestKey, early: bool) {
+        self.wait(step, request, Waiter { link, asker, early });
+    }
+
+    pub fn on_gone(&mut self, link: Link) {
+        self.waiters.drop_link(link);
+    }
+
+    pub(super) fn on_forward(&mut self, step: &mut Step, update: Update) {
+        let request = update.entry.signed.request.request_key();
+        if self.pool.get(&request).is_none() && !self.is_decided(&request) {
+            // The forwarder may be in another epoch, or have another time, so a refusal blames nobody.
+            _ = self.take_in(step, request, update);
+        }
+    }
+
+    /// Answers now if it can. Returns whether the request is still open.
+    fn wait(&mut self, step: &mut Step, request: RequestKey, waiter: Waiter) -> bool {
+        if !self.is_member() {
+            let successions = self.lineage.since(waiter.asker.epoch).to_vec();
+            step.reply(waiter.link, waiter.asker.tag, Reply::Declined(Declined::NotHere(successions)));
+            return false;
+        }
+        let decided = self.is_decided(&request);
+        if decided && self.rejoin.is_done() {
+            self.answer(step, request, &[waiter]);
+        } else if request.expires <= step.now.time + REQUEST_LIFETIME + CLOCK_TOLERANCE {
+            self.waiters.add(request, waiter);
+        }
+        !decided
+    }
+
+    pub(super) fn is_decided(&self, request: &RequestKey) -> bool {
+        matches!(self.chain.last().state.outcome(request), Ok(Some(_)))
+    }
+
+    pub(super) fn take_in(&mut self, step: &mut Step, request: RequestKey, update: Update) -> Result<(), Declined> {
+        let author = update.entry.signed.request.author;
+        match self.pool.get(&request) {
+            Some(pending) if pending.update.entry.receipts == update.entry.receipts => return Ok(()),
+            Some(_) if self.is_still_owed(step, &request) => return Ok(()),
+            _ => {}
+        }
+        // At capacity the leader is timed on the guaranteed share alone, and needs no copies of the rest.
+        let following = self.term.leader() != self.me;
+        let excess = following && step.throughput.at_capacity(step.instant()) && self.pool.held_by(&author) >= GUARANTEED;
+        let stranger = !self.is_entitled(&update.entry.signed.request);
+        if excess || !self.pool.has_room(&author, stranger) {
+            return Err(Declined::Busy);
+        }
+        self.check_update(step, &update).map_err(|why| Declined::Invalid(self.term.committee.epoch, why.to_string()))?;
+        if !following && !update.content.is_empty() && step.context.disk.nearly_full() {
+            return Err(Declined::Full);
+        }
+        self.pool.remove(&request);
+        self.pool.insert(request, update, stranger);
+        if following { self.forward(step, request) } else { self.pool.enqueue(request) }
+        Ok(())
+    }
+
+    fn check_update(&self, step: &Step, update: &Update) -> Result<(), Invalid> {
+        self.rules(step).admit(&update.entry, step.now.time)?;
+        match update.entry.signed.request.inline_content() {
+            Some(content) if content.size == update.content.len() as u64 && content.root == Hash::of_bytes(&update.content) => Ok(()),
+            None if update.content.is_empty() => Ok(()),
+            _ => Err(Invalid::Content),
+        }
+    }
+
+    /// Whether the author has a share of the ring's time. Execution alone decides what it may do.
+    fn is_entitled(&self, request: &Request) -> bool {
+        if let Op::Rekey { .. } = request.op {
+            return self.term.committee.members.iter().any(|member| member.identity == request.author);
+        }
+        self.chain.last().state.right(request.key.project, &request.author).is_ok_and(|right| right >= Some(Right::Write))
+    }
+
+    /// Whether a leader is obliged to take this request, wherever its clock stands within the tolerance.
+    pub(super) fn is_still_owed(&self, step: &Step, request: &RequestKey) -> bool {
+        let rules = self.rules(step);
+        let times = [step.now.time - CLOCK_TOLERANCE * 2, step.now.time + CLOCK_TOLERANCE];
+        self.pool.get(request).is_some_and(|pending| times.iter().all(|at| rules.admit(&pending.update.entry, *at).is_ok()))
+    }
+
+    fn forward(&mut self, step: &mut Step, request: RequestKey) {
+        let Some(pending) = self.pool.get(&request) else { return };
+        if !pending.proposed {
+            self.send(step, self.term.leader(), ToMember::Forward(pending.update.clone()));
+        }
+        if !pending.stranger {
+            self.pool.timed.push_back((step.instant(), request));
+        }
+    }
+
+    /// Gives everything that waits to the leader of a view that has just begun. `led` says that we led
+    /// the last one, and so hold requests that nobody else has seen.
+    pub(super) fn resubmit_all(&mut self, step: &mut Step, led: bool) {
+        self.pool.reset();
+        let later = step.instant() + self.delay_to(step, self.term.leader()) * 2 + NEW_LEADER_GRACE;
+        for request in self.pool.keys() {
+            if self.term.leader() == self.me {
+                self.pool.enqueue(request);
+            } else if led {
+                self.forward(step, request);
+            } else {
+                self.pool.to_forward.push_back((later, request));
+            }
+        }
+    }
+
+    pub(super) fn tick_intake(&mut self, step: &mut Step) {
+        while let Some((_, request)) = self.pool.to_forward.pop_front_if(|(due, _)| *due <= step.instant()) {
+            self.forward(step, request);
+        }
+        while self.pool.timed.front().is_some_and(|(_, request)| self.pool.get(request).is_none()) {
+            self.pool.timed.pop_front();
+        }
+        let expired = step.now.time - CLOCK_TOLERANCE;
+        self.pool.drop_expired(expired);
+        self.waiters.drop_expired(expired);
+    }
+}

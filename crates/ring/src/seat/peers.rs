@@ -1,0 +1,56 @@
+//! What the other members' pulses say of them. It is their own word, and proves nothing.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use keel_machine::Instant;
+use keel_proof::{Epoch, Height, ServerId};
+use keel_wire::ring::Progress;
+
+/// Three pulses missed, and some slack.
+pub(super) const SILENCE: Duration = Duration::from_millis(350);
+
+#[derive(Default)]
+pub(super) struct Peers(BTreeMap<ServerId, Heard>);
+
+struct Heard {
+    at: Instant,
+    latest: Progress,
+    /// The pulse before. Being behind the latest one is only the network's delay.
+    earlier: Progress,
+    /// The first and last pulse of its latest unbroken run of fit ones.
+    fit: Option<(Instant, Instant)>,
+}
+
+impl Peers {
+    pub fn hear(&mut self, now: Instant, from: ServerId, progress: Progress) {
+        let heard = self.0.entry(from).or_insert(Heard { at: now, latest: progress, earlier: progress, fit: None });
+        heard.at = now;
+        heard.earlier = std::mem::replace(&mut heard.latest, progress);
+        if progress.fit {
+            let run = heard.fit.filter(|(_, last)| now.since(*last) <= SILENCE);
+            heard.fit = Some((run.map_or(now, |(first, _)| first), now));
+        }
+    }
+
+    pub fn is_alive(&self, now: Instant, server: ServerId) -> bool {
+        self.0.get(&server).is_some_and(|heard| now.since(heard.at) <= SILENCE)
+    }
+
+    pub fn last_fit(&self, server: ServerId) -> Option<Instant> {
+        self.0.get(&server)?.fit.map(|(_, last)| last)
+    }
+
+    /// For how long it has been fit, if it is now.
+    pub fn fit_for(&self, now: Instant, server: ServerId) -> Option<Duration> {
+        let (first, last) = self.0.get(&server)?.fit?;
+        (now.since(last) <= SILENCE).then(|| now.since(first))
+    }
+
+    /// Those that have claimed for a while to be past this point.
+    pub fn ahead_of(&self, now: Instant, epoch: Epoch, certified: Height) -> Vec<ServerId> {
+        let ahead = |heard: &Heard| heard.earlier.epoch > epoch || heard.earlier.certified > certified;
+        let servers = self.0.iter().filter(|(server, heard)| self.is_alive(now, **server) && ahead(heard));
+        servers.map(|(server, _)| *server).collect()
+    }
+}

@@ -1,0 +1,238 @@
+//! Coming back after a start. A member that forgot a vote and signs again is a liar, so:
+//!
+//! - R1. It replays its log, and then asks the others where the ring stands. It neither votes nor answers
+//!   until all have replied, or 2f after a short grace, and it has caught up with what they showed.
+//! - R2. If they show a signature of its own beyond what its log held, the disk was rolled back. It then
+//!   gives up its voting key, as it does when it starts with no log.
+//! - R3. A member whose key is not the ring's does not vote. It asks for a new epoch with its new key.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use keel_machine::Instant;
+use keel_proof::{Blob, Claim, Entry, Epoch, Hash, Height, Op, Phase, Position, Request, Seal, ServerId, View};
+use keel_wire::ring::{Standing, ToMember, Update};
+
+use super::chain::Held;
+use super::execute::saved_inline;
+use super::Seat;
+use crate::record::{Promise, SeatRecord, Tip};
+use crate::step::Step;
+
+const GRACE: Duration = Duration::from_millis(700);
+
+const REPEAT: Duration = Duration::from_millis(250);
+
+/// A request for a new key is made anew this often, since the ring may refuse one that comes too soon.
+const REKEY_REPEAT: Duration = Duration::from_secs(1);
+
+const REKEY_LIFETIME: Duration = Duration::from_secs(30);
+
+pub(super) struct Rejoin {
+    stage: Stage,
+    nonce: Hash,
+    /// The most that our key can have signed, by our log. `None` if it shows nothing for this ring.
+    high_water: Option<HighWater>,
+    next_try: Instant,
+}
+
+enum Stage {
+    Asking { since: Option<Instant>, answered: BTreeSet<ServerId> },
+    CatchingUp(Height),
+    Done,
+}
+
+#[derive(Clone, Copy)]
+struct HighWater {
+    promise: Promise,
+    lock: Option<Position>,
+}
+
+impl Rejoin {
+    pub fn new(step: &Step) -> Self {
+        Self {
+            stage: Stage::Asking { since: None, answered: BTreeSet::new() },
+            nonce: Hash::of("keel/rejoin/1", &step.context.entropy),
+            high_water: None,
+            next_try: step.instant(),
+        }
+    }
+
+    pub fn is_done(&self) -> bool {
+        matches!(self.stage, Stage::Done)
+    }
+
+    pub fn answered(&mut self, from: ServerId, nonce: Hash) {
+        if let Stage::Asking { answered, .. } = &mut self.stage
+            && nonce == self.nonce
+        {
+            answered.insert(from);
+        }
+    }
+
+    /// Whether our log accounts for this claim of ours.
+    fn remembers(&self, epoch: Epoch, claim: Claim) -> bool {
+        let Some(HighWater { promise, lock }) = self.high_water else { return false };
+        match claim {
+            _ if epoch != promise.epoch => epoch < promise.epoch,
+            Claim::Vote(Phase::Prepare, ballot) => Some(ballot.position) <= promise.prepared,
+            Claim::Vote(Phase::Commit, ballot) => Some(ballot.position) <= lock,
+            Claim::ViewChange { view, .. } => view <= promise.view,
+            _ => true,
+        }
+    }
+}
+
+impl Seat {
+    pub(super) fn may_vote(&self, step: &Step) -> bool {
+        self.rejoin.is_done() && self.holds_the_rings_key(step) && !self.catch_up.is_damaged()
+    }
+
+    fn holds_the_rings_key(&self, step: &Step) -> bool {
+        self.term.committee.member(self.me).is_ok_and(|member| member.voting == step.sealer.key().public())
+    }
+
+    /// Replays this ring's records on top of its checkpoint.
+    pub fn recover(&mut self, step: &mut Step, log: Vec<SeatRecord>) {
+        let mut promised = None;
+        for record in log {
+            // What fails here is merely not recovered, and is fetched from the others.
+            match record {
+                SeatRecord::Block(block) => self.recover_block(step, block),
+                SeatRecord::Promise(promise) => promised = Some(promise),
+                SeatRecord::Quorum(quorum) => _ = self.learn_unverified(step, quorum),
+                SeatRecord::Succession(succession) => _ = self.follow(step, &[succession]),
+            }
+        }
+        let epoch = self.term.committee.epoch;
+        assert!(promised.is_none_or(|promise| promise.epoch <= epoch), "an epoch is logged before its promises");
+        if let Some(promise) = promised.filter(|promise| promise.epoch == epoch) {
+            assert!(promise.view >= self.term.view() || self.term.lock.is_some(), "only a lock outruns a promise");
+            if promise.view >= self.term.view() {
+                self.term.promise = promise;
+            }
+            self.term.promise.prepared = promise.prepared;
+        }
+        if promised.is_some() {
+            self.rejoin.high_water = Some(HighWater { promise: self.term.promise, lock: self.term.locked_at() });
+        }
+    }
+
+    fn recover_block(&mut self, step: &mut Step, block: Arc<keel_proof::Block>) {
+        let hash = block.head.hash();
+        if block.head.height > self.chain.height()
+            && !self.chain.holds(&hash)
+            && let Some(Ok(executed)) = self.execute(step, &block, true)
+            && saved_inline(&block, &executed).all(|(_, chunk, _)| step.context.disk.keeps(&chunk))
+        {
+            self.chain.hold(hash, Held { block, executed, content_bytes: 0 });
+            self.finalize_known(step);
+        }
+    }
+
+    /// Logs again everything that a checkpoint of the final state does not hold.
+    pub fn restate(&self, step: &mut Step) {
+        let mut blocks: Vec<_> = self.chain.candidates().map(|held| Arc::clone(&held.block)).collect();
+        blocks.sort_by_key(|block| block.head.height);
+        let successions = self.lineage.since(Epoch(0)).iter().cloned().map(SeatRecord::Succession);
+        let lock = self.term.lock.iter().map(|lock| SeatRecord::Quorum(Arc::clone(lock)));
+        for record in successions.chain(blocks.into_iter().map(SeatRecord::Block)).chain(lock) {
+            step.log(self.ring(), record);
+        }
+        self.log_promise(step);
+    }
+
+    pub(super) fn tick_rejoin(&mut self, step: &mut Step) {
+        self.call_the_roll(step);
+        if matches!(self.rejoin.stage, Stage::CatchingUp(height) if self.chain.height() >= height) {
+            self.rejoin.stage = Stage::Done;
+            self.resume(step);
+        }
+        if self.rejoin.is_done() && self.is_member() && !self.holds_the_rings_key(step) {
+            self.ask_for_new_key(step);
+        }
+    }
+
+    /// Rule R1.
+    fn call_the_roll(&mut self, step: &mut Step) {
+        let now = step.instant();
+        let others: Vec<_> = self.others().collect();
+        let Stage::Asking { since, answered } = &mut self.rejoin.stage else { return };
+        let absent: Vec<_> = others.iter().filter(|server| !answered.contains(server)).copied().collect();
+        let enough = others.len() - absent.len() >= 2 * self.term.committee.faults();
+        if absent.is_empty() || enough && now.since(*since.get_or_insert(now)) >= GRACE {
+            self.rejoin.stage = Stage::CatchingUp(self.highest_certified());
+        } else if self.rejoin.next_try <= now {
+            self.rejoin.next_try = now + REPEAT;
+            for server in absent {
+                self.send(step, server, ToMember::Inquire { nonce: self.rejoin.nonce });
+            }
+        }
+    }
+
+    fn resume(&mut self, step: &mut Step) {
+        // After a restart we cannot know what we proposed last, so we lead again only in a new view.
+        let untouched = self.rejoin.high_water.is_none_or(|high| high.promise.prepared.is_none())
+            && self.term.view() == View(0)
+            && self.term.lock.is_none();
+        if let Some(tip) = self.term.promise.tip {
+            self.begin_view(step, tip, untouched && tip == Tip::from(&self.chain.last().head));
+        }
+        self.watch.started(step.instant());
+        self.settle_all(step);
+        self.publish(step, Vec::new());
+    }
+
+    /// Rule R2.
+    pub(super) fn look_for_lost_votes(&mut self, step: &mut Step, epoch: Epoch, standing: &Standing) {
+        // Once we vote again, our own new votes are past the mark.
+        if self.rejoin.is_done() {
+            return;
+        }
+        let votes = standing.your_votes.iter().map(|vote| (epoch, Claim::Vote(vote.phase, vote.ballot), &vote.seal));
+        let changes = standing.your_view_change.iter();
+        let changes = changes.map(|it| (epoch, Claim::ViewChange { view: it.view, lock: it.lock }, &it.seal));
+        let quorums = standing.certificate.iter().map(|certificate| &certificate.0).chain(&standing.lock);
+        let in_quorums = quorums.filter_map(|quorum| {
+            let (_, seal) = quorum.votes.iter().find(|(server, _)| *server == self.me)?;
+            Some((quorum.head.epoch, Claim::Vote(quorum.phase, quorum.ballot()), seal))
+        });
+        let mut shown = votes.chain(changes).chain(in_quorums);
+        if shown.any(|(epoch, claim, seal)| !self.rejoin.remembers(epoch, claim) && self.is_ours(step, epoch, claim, seal)) {
+            step.rare(self.ring(), "found its disk rolled back");
+            step.forswear_key();
+        }
+    }
+
+    fn is_ours(&self, step: &Step, epoch: Epoch, claim: Claim, seal: &Seal) -> bool {
+        self.lineage.committee_at(epoch).is_some_and(|committee| {
+            step.context.verifier.seal(&step.sealer.key().public(), &committee.statement(claim), seal).is_ok()
+        })
+    }
+
+    /// Rule R3.
+    fn ask_for_new_key(&mut self, step: &mut Step) {
+        if step.instant() < self.rejoin.next_try || self.catch_up.is_copying() {
+            return;
+        }
+        self.rejoin.next_try = step.instant() + REKEY_REPEAT;
+        let committee = &self.term.committee;
+        let mut earlier = (0..committee.epoch.0).filter_map(|epoch| self.lineage.committee_at(Epoch(epoch))?.member(self.me).ok());
+        if earlier.any(|member| member.voting == step.sealer.key().public()) {
+            step.rare(self.ring(), "came back with a retired key");
+            step.forswear_key();
+        }
+        let request = Request {
+            cluster: committee.cluster,
+            author: step.context.identity.public(),
+            expires: step.now.time + REKEY_LIFETIME,
+            nonce: 0,
+            key: committee.range.start.clone(),
+            op: Op::Rekey { epoch: committee.epoch, voting: step.sealer.key().public() },
+        };
+        let entry = Entry { signed: request.sign(&step.context.identity), receipts: Vec::new() };
+        step.rare(self.ring(), "asked for a new voting key");
+        self.broadcast(step, ToMember::Forward(Update { entry, content: Blob::default() }));
+    }
+}

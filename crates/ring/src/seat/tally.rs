@@ -1,0 +1,100 @@
+//! The one place where votes are counted: one for each member, phase and position.
+//!
+//! Signatures are checked only once there are enough votes to matter, so the last f cost nothing.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use keel_proof::{Ballot, Claim, Committee, Hash, Head, Height, Phase, Quorum, Seal, ServerId};
+use keel_proof::{Verified, Verifier, View};
+use keel_wire::ring::Vote;
+
+#[derive(Default)]
+pub(super) struct Tally {
+    slots: BTreeMap<(Height, View, Phase), Slot>,
+    /// Each member's highest vote of each phase, to show it if it comes back with an old disk.
+    highest: BTreeMap<(ServerId, Phase), Vote>,
+}
+
+#[derive(Default)]
+struct Slot {
+    /// In order of arrival.
+    votes: Vec<(ServerId, Hash, Seal)>,
+    decided: bool,
+}
+
+impl Tally {
+    pub fn witness(&mut self, from: ServerId, vote: &Vote) {
+        let known = self.highest.get(&(from, vote.phase));
+        if known.is_none_or(|known| known.ballot.position < vote.ballot.position) {
+            self.highest.insert((from, vote.phase), vote.clone());
+        }
+    }
+
+    pub fn highest_of(&self, server: ServerId) -> Vec<Vote> {
+        let of_phase = |phase| self.highest.get(&(server, phase)).cloned();
+        [Phase::Prepare, Phase::Commit].into_iter().filter_map(of_phase).collect()
+    }
+
+    /// Returns the member's earlier vote at this position, if that was for another head.
+    pub fn add(&mut self, from: ServerId, vote: Vote) -> Option<Vote> {
+        let Vote { phase, ballot, seal } = vote;
+        let slot = self.slots.entry((ballot.position.height, ballot.position.view, phase)).or_default();
+        let Some((_, head, seal)) = slot.votes.iter().find(|(voter, ..)| *voter == from) else {
+            slot.votes.push((from, ballot.head, seal));
+            return None;
+        };
+        (*head != ballot.head).then(|| Vote { phase, ballot: Ballot { head: *head, ..ballot }, seal: seal.clone() })
+    }
+
+    /// The views and phases in which anyone has voted at this height.
+    pub fn rounds_at(&self, height: Height) -> Vec<(View, Phase)> {
+        let slots = self.slots.range((height, View(0), Phase::Prepare)..);
+        slots.take_while(|((at, ..), _)| *at == height).map(|((_, view, phase), _)| (*view, *phase)).collect()
+    }
+
+    /// Reports a quorum for `head`, whose hash is in `ballot`, once.
+    pub fn quorum(
+        &mut self,
+        verifier: &Verifier,
+        committee: &Committee,
+        phase: Phase,
+        ballot: Ballot,
+        head: &Head,
+    ) -> Option<Verified<Arc<Quorum>>> {
+        let view = ballot.position.view;
+        let slot = self.slots.get_mut(&(head.height, view, phase)).filter(|slot| !slot.decided)?;
+        loop {
+            let agreeing = || slot.votes.iter().filter(|(_, head, _)| *head == ballot.head);
+            agreeing().nth(committee.quorum() - 1)?;
+            let mut votes: Vec<_> = agreeing().take(committee.quorum()).map(|(by, _, seal)| (*by, seal.clone())).collect();
+            votes.sort_by_key(|(server, _)| *server);
+            if let Ok(quorum) = verifier.quorum(committee, Arc::new(Quorum { phase, view, head: head.clone(), votes })) {
+                slot.decided = true;
+                return Some(quorum);
+            }
+            let statement = committee.statement(Claim::Vote(phase, ballot));
+            let forged = slot.votes.iter().position(|(by, head, seal)| {
+                let verified = committee.member(*by).and_then(|member| verifier.seal(&member.voting, &statement, seal));
+                *head == ballot.head && verified.is_err()
+            })?;
+            slot.votes.remove(forged);
+        }
+    }
+
+    /// The highest head of this view that more than `faults` members voted for, so an honest one holds it.
+    pub fn highest_seconded(&self, view: View, faults: usize) -> Option<(Height, Hash)> {
+        self.slots.iter().rev().filter(|((_, of, _), _)| *of == view).find_map(|((height, ..), slot)| {
+            let seconded = |head: &&Hash| slot.votes.iter().filter(|(_, other, _)| other == *head).count() > faults;
+            slot.votes.iter().map(|(_, head, _)| head).find(seconded).map(|head| (*height, *head))
+        })
+    }
+
+    pub fn drop_up_to(&mut self, height: Height) {
+        self.slots = self.slots.split_off(&(height.next(), View(0), Phase::Prepare));
+    }
+
+    pub fn drop_views_below(&mut self, view: View) {
+        self.slots.retain(|(_, of, _), _| *of >= view);
+    }
+}

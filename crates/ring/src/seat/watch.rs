@@ -1,0 +1,268 @@
+//! A leader must earn its place. A member complains, and keeps voting, when
+//!
+//! - a request that it forwarded is not certified within the bound. It then relays that request to the
+//!   others, so that their clocks run too;
+//! - a heartbeat is overdue by the bound;
+//! - the leader has fallen silent, or has resigned;
+//! - a new view does not begin.
+//!
+//! The bound is made from configured delays, so no member can stretch it by being slow. Only a run of
+//! more than f failed leaders does, for then the fault is not theirs.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use keel_machine::Instant;
+use keel_proof::{RequestKey, ServerId, View};
+use keel_wire::ring::{Progress, ToMember};
+
+use super::Seat;
+use super::peers::SILENCE;
+use super::propose::HEARTBEAT;
+use crate::step::Step;
+
+/// For queues, batching and scheduling. A malicious leader can add about this much to a save.
+const SLACK: Duration = Duration::from_millis(100);
+
+const COMPLAINT_LIFE: Duration = Duration::from_millis(1500);
+
+const COMPLAINT_SPACING: Duration = Duration::from_millis(200);
+
+/// Servers that start together do not start at the same instant.
+const START_GRACE: Duration = Duration::from_secs(2);
+
+/// The home member must be fit for this long before it is asked to lead again.
+const HOME_PROBATION: Duration = Duration::from_secs(2);
+
+/// Each time this long passes with no change of view, one failed leader is forgotten.
+const CALM: Duration = Duration::from_secs(5);
+
+/// The bound doubles at most this many times.
+const STRETCHES: u32 = 4;
+
+pub(super) struct Watch {
+    complaints: BTreeMap<ServerId, (View, Instant)>,
+    /// No clock runs from before this.
+    excused_until: Instant,
+    last_certified: Instant,
+    failed_leaders: u32,
+    calm_since: Instant,
+    resigned: bool,
+    /// We led the last view that began.
+    pub led: bool,
+}
+
+impl Watch {
+    pub fn new(now: Instant) -> Self {
+        Self {
+            complaints: BTreeMap::new(),
+            excused_until: now,
+            last_certified: now,
+            failed_leaders: 0,
+            calm_since: now,
+            resigned: false,
+            led: false,
+        }
+    }
+
+    /// The view that this member has lately asked for.
+    pub fn complaint(&self, now: Instant, server: ServerId) -> View {
+        let recent = self.complaints.get(&server).filter(|(_, at)| now.since(*at) <= COMPLAINT_LIFE);
+        recent.map_or(View(0), |(view, _)| *view)
+    }
+
+    pub fn forget_complaints(&mut self) {
+        self.complaints.clear();
+        self.resigned = false;
+    }
+
+    pub fn certified(&mut self, now: Instant) {
+        self.last_certified = now;
+    }
+
+    pub fn view_began(&mut self, now: Instant) {
+        self.excused_until = now;
+    }
+
+    pub fn started(&mut self, now: Instant) {
+        self.excused_until = now + START_GRACE;
+    }
+
+    fn excuse(&mut self, now: Instant) {
+        self.excused_until = self.excused_until.max(now);
+    }
+
+    fn waited(&self, now: Instant, since: Instant) -> Duration {
+        now.since(since.max(self.excused_until))
+    }
+}
+
+impl Seat {
+    pub fn on_pulse(&mut self, step: &mut Step, from: ServerId, progress: Progress) {
+        let epoch = self.term.committee.epoch;
+        let fellow = self.term.committee.member(from).is_ok();
+        if fellow || progress.epoch > epoch {
+            self.peers.hear(step.instant(), from, progress);
+        }
+        if fellow && progress.epoch == epoch {
+            self.note_entered(step, from, progress.view);
+        }
+    }
+
+    pub(super) fn on_complaint(&mut self, step: &mut Step, from: ServerId, view: View) {
+        if view <= self.term.view() {
+            return;
+        }
+        self.watch.complaints.insert(from, (view, step.instant()));
+        // A leader that asks for the very next view resigns. One that asks for its home's does not.
+        if from == self.term.leader() && from != self.me && view == self.term.view().next() && self.may_vote(step) {
+            self.watch.resigned = true;
+            self.complain(step, self.next_good_view(step));
+        }
+        self.consider_leaving(step);
+    }
+
+    pub(super) fn tick_watch(&mut self, step: &mut Step, stalled: bool) {
+        let now = step.instant();
+        let fit = 1 + self.others().filter(|server| self.peers.fit_for(now, *server).is_some()).count();
+        let changing_alone = self.term.promise.tip.is_none() && self.entered_count() < self.term.committee.quorum();
+        if stalled || fit < self.term.committee.quorum() {
+            // No leader could have done better.
+            return self.watch.excuse(now);
+        }
+        if now.since(self.watch.calm_since) > CALM * self.stretch() {
+            self.watch.calm_since = now;
+            self.watch.failed_leaders = self.watch.failed_leaders.saturating_sub(1);
+        }
+        if changing_alone {
+            self.watch.excuse(now);
+        } else if self.term.leader() == self.me && self.term.promise.tip.is_some() && self.term.lead.is_none() {
+            step.rare(self.ring(), "resigned");
+            self.complain(step, self.term.view().next());
+        } else if self.leader_has_failed(step) {
+            self.complain(step, self.next_good_view(step));
+        } else if let Some(view) = self.home_view(step) {
+            self.complain(step, view);
+        }
+    }
+
+    fn entered_count(&self) -> usize {
+        self.term.committee.servers().filter(|server| self.term.changes.entered(*server) >= self.term.view()).count()
+    }
+
+    fn leader_has_failed(&mut self, step: &mut Step) -> bool {
+        let now = step.instant();
+        let bound = (self.save_time(step) + SLACK) * self.stretch();
+        if self.watch.resigned || self.leader_is_silent(now) {
+            return true;
+        }
+        if self.term.promise.tip.is_none() {
+            return self.watch.waited(now, Instant::default()) > bound * 2;
+        }
+        if self.watch.waited(now, self.watch.last_certified + HEARTBEAT) > bound {
+            return true;
+        }
+        let Some(request) = self.overdue_request(step, bound) else { return false };
+        if self.may_complain(now)
+            && let Some(pending) = self.pool.get(&request)
+        {
+            self.broadcast(step, ToMember::Forward(pending.update.clone()));
+        }
+        true
+    }
+
+    fn leader_is_silent(&self, now: Instant) -> bool {
+        let last_fit = self.peers.last_fit(self.term.leader()).unwrap_or_default();
+        self.term.leader() != self.me && self.watch.waited(now, last_fit) > SILENCE * self.stretch()
+    }
+
+    /// The oldest request that the leader is late with, and has no excuse for.
+    fn overdue_request(&mut self, step: &Step, bound: Duration) -> Option<RequestKey> {
+        let now = step.instant();
+        let at_capacity = step.throughput.at_capacity(now);
+        // At capacity the pipeline itself runs late, through no fault of the leader's.
+        let bound = if at_capacity { bound * 3 } else { bound };
+        while let Some(&(_, request)) = self.pool.timed.front().filter(|(at, _)| self.watch.waited(now, *at) > bound) {
+            let excused = self.pool.get(&request).is_none_or(|pending| at_capacity && !pending.guaranteed);
+            if !excused && self.is_still_owed(step, &request) {
+                return Some(request);
+            }
+            self.pool.timed.pop_front();
+            self.pool.remove(&request);
+        }
+        None
+    }
+
+    fn may_complain(&self, now: Instant) -> bool {
+        let last = self.watch.complaints.get(&self.me);
+        last.is_none_or(|(view, at)| *view <= self.term.view() || now.since(*at) >= COMPLAINT_SPACING)
+    }
+
+    fn complain(&mut self, step: &mut Step, view: View) {
+        if self.may_complain(step.instant()) {
+            self.broadcast(step, ToMember::Complain(view));
+            self.on_complaint(step, self.me, view);
+        }
+    }
+
+    /// The next view whose leader is fit and not on the bench; failing that, fit; failing that, the next.
+    fn next_good_view(&self, step: &Step) -> View {
+        let now = step.instant();
+        let leader = |view: &View| self.term.committee.leader(*view).server;
+        let fit = |view: &View| leader(view) == self.me || self.peers.fit_for(now, leader(view)).is_some();
+        let good = self.coming_views().find(|view| fit(view) && !self.bench.holds(now, leader(view)));
+        good.or_else(|| self.coming_views().find(fit)).unwrap_or(self.term.view().next())
+    }
+
+    /// The home member's next view, if it is time for it to lead again.
+    fn home_view(&self, step: &Step) -> Option<View> {
+        let (now, home) = (step.instant(), self.term.committee.members[0].server);
+        let fit = home == self.me || self.peers.fit_for(now, home) >= Some(HOME_PROBATION);
+        let settled = self.term.promise.tip.is_some() && self.watch.waited(now, Instant::default()) > HOME_PROBATION;
+        let due = fit && settled && !self.bench.holds(now, home);
+        self.coming_views().find(|view| due && self.term.committee.leader(*view).server == home)
+    }
+
+    /// One view for each member but the present leader.
+    fn coming_views(&self) -> impl Iterator<Item = View> {
+        let views = std::iter::successors(Some(self.term.view().next()), |view| Some(view.next()));
+        views.take(self.term.committee.members.len() - 1)
+    }
+
+    /// Benches the leader that `next` replaces, unless the ring is only going home.
+    pub(super) fn judge_outgoing_leader(&mut self, step: &mut Step, next: View) {
+        let (now, leader) = (step.instant(), self.term.leader());
+        let going_home = self.term.committee.leader(next) == &self.term.committee.members[0] && self.home_view(step).is_some();
+        if !going_home && self.rejoin.is_done() {
+            step.rare(self.ring(), "deposed a leader");
+            let absent = self.watch.resigned || leader == self.me || self.peers.fit_for(now, leader).is_none();
+            self.bench.depose(now, leader, absent);
+            let most = self.term.committee.faults() as u32 + STRETCHES;
+            self.watch.failed_leaders = (self.watch.failed_leaders + 1).min(most);
+        }
+        self.watch.led |= leader == self.me;
+        self.watch.resigned = false;
+        self.watch.calm_since = now;
+        self.watch.excused_until = now;
+    }
+
+    fn stretch(&self) -> u32 {
+        1 << self.watch.failed_leaders.saturating_sub(self.term.committee.faults() as u32).min(STRETCHES)
+    }
+
+    /// From our sending a request to our holding its certificate, if the f nearest members are silent.
+    /// Each of the two votes may wait for one sync and one signature, and then needs its own.
+    pub(super) fn save_time(&self, step: &Step) -> Duration {
+        let (context, committee) = (step.context, &self.term.committee);
+        let leader = committee.leader(self.term.view()).site;
+        let here = committee.member(self.me).map_or(leader, |member| member.site);
+        let network = context.directory.save_time(committee, leader, here, committee.members.len());
+        network + (context.sign_time + context.sync_time) * 4
+    }
+
+    pub(super) fn delay_to(&self, step: &Step, server: ServerId) -> Duration {
+        let directory = &step.context.directory;
+        let site = |server| directory.servers.get(&server).map(|server| server.site);
+        site(self.me).zip(site(server)).map_or(SLACK, |(here, there)| directory.delay(here, there))
+    }
+}

@@ -1,0 +1,41 @@
+//! Whether this server is working at capacity, judged from certified batches, which a leader cannot fake
+//! without doing the work.
+
+use std::time::Duration;
+
+use keel_machine::Instant;
+
+/// The work a second that every primary is expected to manage, over all its rings. Below it, being busy
+/// is no excuse for a leader.
+const CAPACITY: u64 = 7_000;
+
+/// Content counts as one more update for each this many bytes.
+const BYTES_PER_UPDATE: u64 = 16 * 1024;
+
+const PERIOD: Duration = Duration::from_millis(250);
+
+/// An overloaded server works in fits and starts, so the verdict outlasts a slow period.
+const HOLD: Duration = Duration::from_secs(2);
+
+#[derive(Default)]
+pub(crate) struct Throughput {
+    period_start: Instant,
+    work: u64,
+    busy_until: Instant,
+}
+
+impl Throughput {
+    pub fn count(&mut self, now: Instant, updates: usize, bytes: usize) {
+        if now.since(self.period_start) > PERIOD {
+            (self.period_start, self.work) = (now, 0);
+        }
+        self.work += updates as u64 + bytes as u64 / BYTES_PER_UPDATE;
+        if self.work * 1000 >= CAPACITY * PERIOD.as_millis() as u64 {
+            self.busy_until = now + HOLD;
+        }
+    }
+
+    pub fn at_capacity(&self, now: Instant) -> bool {
+        now < self.busy_until
+    }
+}
