@@ -1,6 +1,7 @@
 //! The machine: it hands each input to the right seat, and keeps the time for all of them.
 
 use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
 use std::time::Duration;
 
 use keel_machine::{Action, Context, Event, Input, Instant, Machine, Now, Peer, Recovered};
@@ -50,7 +51,8 @@ impl Shared {
 impl Primary {
     pub fn new(context: Context, recovered: &Recovered, now: Now) -> Self {
         // A record that does not decode is damage, and a log with a hole in it is no log.
-        let records: Result<Vec<Record>, _> = recovered.records.iter().map(|bytes| borsh::from_slice(bytes)).collect();
+        let records: Result<Vec<Record>, _> =
+            recovered.records.iter().map(|bytes| borsh::from_slice(bytes)).collect();
         let mut seed = None;
         let mut logs = BTreeMap::<RingId, Vec<_>>::new();
         for record in records.unwrap_or_default() {
@@ -96,7 +98,9 @@ impl Primary {
                 self.seats.entry(asker.ring).and_modify(|seat| seat.on_submit(step, link, asker, update));
             }
             (Peer::Client(link), ToRing::Await { asker, request, early }) => {
-                self.seats.entry(asker.ring).and_modify(|seat| seat.on_await(step, link, asker, request, early));
+                self.seats
+                    .entry(asker.ring)
+                    .and_modify(|seat| seat.on_await(step, link, asker, request, early));
             }
             (Peer::Server(_), ToRing::Attest { ring, nonce }) => {
                 self.seats.entry(ring).and_modify(|seat| seat.attest(step, from, nonce));
@@ -144,7 +148,10 @@ impl Primary {
             }
             (Audience::Asker(to, _), Claim::Fresh { nonce, position }) => {
                 let attestation = Attestation { server, position, seal };
-                step.out.push(Action::Send(to, Message::Tree(ToTree::Attested { ring, epoch, nonce, attestation })));
+                step.out.push(Action::Send(
+                    to,
+                    Message::Tree(ToTree::Attested { ring, epoch, nonce, attestation }),
+                ));
             }
             (Audience::Asker(to, tag), Claim::Receipt { expires, .. }) => {
                 let receipt = Receipt { server, epoch, expires, seal };
@@ -169,7 +176,8 @@ impl Primary {
                 let progress = seat.progress(step);
                 seat.others().for_each(|server| pulses.entry(server).or_default().push(progress));
             }
-            let send = |(server, rings)| Action::Send(Peer::Server(server), Message::Ring(ToRing::Pulse(rings)));
+            let send =
+                |(server, rings)| Action::Send(Peer::Server(server), Message::Ring(ToRing::Pulse(rings)));
             step.out.extend(pulses.into_iter().map(send));
         }
     }
@@ -219,16 +227,21 @@ impl Machine for Primary {
     }
 }
 
-fn open_seat<'a>(seats: &'a mut BTreeMap<RingId, Seat>, step: &mut Step, ring: RingId) -> Option<&'a mut Seat> {
-    if !seats.contains_key(&ring) {
-        seats.insert(ring, Seat::new(step, step.context.directory.lineage(ring)?, None));
-    }
-    seats.get_mut(&ring)
+fn open_seat<'a>(
+    seats: &'a mut BTreeMap<RingId, Seat>,
+    step: &mut Step,
+    ring: RingId,
+) -> Option<&'a mut Seat> {
+    Some(match seats.entry(ring) {
+        Entry::Occupied(seat) => seat.into_mut(),
+        Entry::Vacant(vacant) => vacant.insert(Seat::new(step, step.context.directory.lineage(ring)?, None)),
+    })
 }
 
 fn open_founded_seats(seats: &mut BTreeMap<RingId, Seat>, step: &mut Step) {
     let context = step.context;
-    for committee in context.directory.rings.values().filter(|committee| committee.member(context.me).is_ok()) {
+    for committee in context.directory.rings.values().filter(|committee| committee.member(context.me).is_ok())
+    {
         open_seat(seats, step, committee.ring);
     }
 }

@@ -114,7 +114,7 @@ impl Seat {
         if self.catch_up.fetch.take_if(|fetch| fetch.until <= step.instant()).is_some() {
             self.try_another_peer();
         }
-        let noticed = std::mem::replace(&mut self.catch_up.noticed, None);
+        let noticed = self.catch_up.noticed.take();
         self.catch_up.noticed = self.wanted();
         if let Some(wanted) = self.catch_up.noticed
             && noticed.is_some_and(|noticed| self.first_missing(Height(u64::MAX), noticed.hash).is_some())
@@ -128,7 +128,11 @@ impl Seat {
         if !ahead.is_empty() && self.catch_up.next_inquiry <= step.instant() {
             self.catch_up.next_inquiry = step.instant() + INQUIRY_SPACING;
             self.catch_up.inquiries += 1;
-            self.send(step, ahead[self.catch_up.inquiries % ahead.len()], ToMember::Inquire { nonce: Hash::default() });
+            self.send(
+                step,
+                ahead[self.catch_up.inquiries % ahead.len()],
+                ToMember::Inquire { nonce: Hash::default() },
+            );
         }
     }
 
@@ -136,7 +140,13 @@ impl Seat {
         let standing = Standing {
             nonce,
             successions: self.lineage.since(epoch).to_vec(),
-            certificate: self.catch_up.best.as_ref().or(self.chain.certificate()).cloned().map(Verified::into_inner),
+            certificate: self
+                .catch_up
+                .best
+                .as_ref()
+                .or(self.chain.certificate())
+                .cloned()
+                .map(Verified::into_inner),
             lock: self.term.lock.clone().map(Verified::into_inner),
             your_votes: self.term.tally.highest_of(from),
             your_view_change: self.term.changes.statement_of(from),
@@ -144,7 +154,13 @@ impl Seat {
         self.send(step, from, ToMember::Standing(Box::new(standing)));
     }
 
-    pub(super) fn on_standing(&mut self, step: &mut Step, from: ServerId, epoch: Epoch, standing: Standing) -> Result<(), Invalid> {
+    pub(super) fn on_standing(
+        &mut self,
+        step: &mut Step,
+        from: ServerId,
+        epoch: Epoch,
+        standing: Standing,
+    ) -> Result<(), Invalid> {
         self.follow(step, &standing.successions)?;
         self.look_for_lost_votes(step, epoch, &standing);
         for quorum in standing.certificate.map(|certificate| certificate.0).into_iter().chain(standing.lock) {
@@ -182,20 +198,26 @@ impl Seat {
         let vouched = certified.chain(prepared).map(|head| (head.height, head.hash())).chain(base);
         let seconded = term.tally.highest_seconded(term.view(), term.committee.faults());
         let proposed = term.proposed.last_key_value().map(|(height, hash)| (*height, *hash));
-        let mut all = vouched.map(|head| (head, true)).chain(seconded.into_iter().chain(proposed).map(|head| (head, false)));
-        all.find_map(|((height, hash), vouched)| Some(Wanted { hash: self.first_missing(height, hash)?, vouched }))
+        let mut all = vouched
+            .map(|head| (head, true))
+            .chain(seconded.into_iter().chain(proposed).map(|head| (head, false)));
+        all.find_map(|((height, hash), vouched)| {
+            Some(Wanted { hash: self.first_missing(height, hash)?, vouched })
+        })
     }
 
     fn first_missing(&self, height: Height, hash: Hash) -> Option<Hash> {
         let (height, hash) = self.orphans.first_absent((height, hash));
-        (height > self.chain.height() && self.chain.block(&hash).is_none() && !self.chain.holds(&hash)).then_some(hash)
+        (height > self.chain.height() && self.chain.block(&hash).is_none() && !self.chain.holds(&hash))
+            .then_some(hash)
     }
 
     fn fetch(&mut self, step: &mut Step, wanted: Wanted) {
         if self.catch_up.fetch.is_some() || self.catch_up.damaged || self.is_out_of_reach() {
             return;
         }
-        let mut peers: Vec<_> = self.others().filter(|server| self.peers.is_alive(step.instant(), *server)).collect();
+        let mut peers: Vec<_> =
+            self.others().filter(|server| self.peers.is_alive(step.instant(), *server)).collect();
         peers.sort_by_key(|server| self.delay_to(step, *server));
         let Some(&from) = peers.get(self.catch_up.turn % peers.len().max(1)) else { return };
         let until = step.instant() + self.delay_to(step, from) * 2 + FETCH_TIMEOUT;
@@ -212,25 +234,37 @@ impl Seat {
     }
 
     pub(super) fn on_fetch(&mut self, step: &mut Step, from: ServerId, head: Hash, above: Height) {
-        let served_until = self.catch_up.served_until.get(&from).copied().unwrap_or_default().max(step.instant());
+        let served_until =
+            self.catch_up.served_until.get(&from).copied().unwrap_or_default().max(step.instant());
         if served_until.since(step.instant()) > SERVE_BURST {
             return;
         }
         let (mut parcels, mut bytes, mut next) = (Vec::new(), 0, head);
         while bytes < FETCH_BYTES
-            && let Some(block) = self.chain.block(&next).filter(|block| parcels.is_empty() || block.head.height > above)
+            && let Some(block) =
+                self.chain.block(&next).filter(|block| parcels.is_empty() || block.head.height > above)
         {
             let parcel = self.parcel(step, block);
             bytes += parcel_bytes(&parcel);
             next = block.head.parent;
             parcels.push(parcel);
         }
-        self.catch_up.served_until.insert(from, served_until + Duration::from_micros(bytes as u64 / SERVE_RATE));
+        self.catch_up
+            .served_until
+            .insert(from, served_until + Duration::from_micros(bytes as u64 / SERVE_RATE));
         self.send(step, from, ToMember::Fetched { head, parcels });
     }
 
-    pub(super) fn on_fetched(&mut self, step: &mut Step, from: ServerId, head: Hash, parcels: Vec<Parcel>) -> Result<(), Invalid> {
-        let Some(fetch) = self.catch_up.fetch.take_if(|fetch| fetch.from == from && fetch.wanted.hash == head) else {
+    pub(super) fn on_fetched(
+        &mut self,
+        step: &mut Step,
+        from: ServerId,
+        head: Hash,
+        parcels: Vec<Parcel>,
+    ) -> Result<(), Invalid> {
+        let Some(fetch) =
+            self.catch_up.fetch.take_if(|fetch| fetch.from == from && fetch.wanted.hash == head)
+        else {
             return Ok(());
         };
         let (mut next, mut bytes, count) = (head, 0, parcels.len());
@@ -267,12 +301,14 @@ impl Seat {
     fn is_out_of_reach(&self) -> bool {
         let last = &self.chain.last().head;
         self.catch_up.best.as_ref().is_some_and(|best| {
-            best.head.time.since(last.time) > RECENT && best.head.height.0 > last.height.0 + RECENT_BLOCKS as u64
+            best.head.time.since(last.time) > RECENT
+                && best.head.height.0 > last.height.0 + RECENT_BLOCKS as u64
         })
     }
 
     fn is_too_far_behind(&self) -> bool {
-        self.is_out_of_reach() || self.catch_up.goal.is_some() && self.catch_up.failures >= self.term.committee.members.len()
+        self.is_out_of_reach()
+            || self.catch_up.goal.is_some() && self.catch_up.failures >= self.term.committee.members.len()
     }
 
     pub(super) fn on_damage(&mut self, step: &mut Step, _: MissingNode) {

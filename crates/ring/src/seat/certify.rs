@@ -19,7 +19,12 @@ use crate::step::Step;
 const LOG_SPACING: Duration = Duration::from_millis(100);
 
 impl Seat {
-    pub(super) fn on_certificate(&mut self, step: &mut Step, certificate: Verified<Certificate>, logged: bool) {
+    pub(super) fn on_certificate(
+        &mut self,
+        step: &mut Step,
+        certificate: Verified<Certificate>,
+        logged: bool,
+    ) {
         if certificate.head.height <= self.chain.height() {
             return;
         }
@@ -95,10 +100,14 @@ impl Seat {
 
     pub(super) fn answer(&self, step: &mut Step, request: RequestKey, waiters: &[Waiter]) {
         let Some(certificate) = self.chain.certificate().filter(|_| !waiters.is_empty()) else { return };
-        let Ok((_, proof)) = self.chain.last().state.prove(&certificate.head.range, &Query::Outcome(request)) else { return };
+        let Ok((_, proof)) = self.chain.last().state.prove(&certificate.head.range, &Query::Outcome(request))
+        else {
+            return;
+        };
         for waiter in waiters {
             let successions = self.lineage.since(waiter.asker.epoch).to_vec();
-            let answer = Answer { successions, certificate: certificate.clone().into_inner(), proof: proof.clone() };
+            let answer =
+                Answer { successions, certificate: certificate.clone().into_inner(), proof: proof.clone() };
             step.reply(waiter.link, waiter.asker.tag, Reply::Answer { answer, freshness: None, slice: None });
         }
     }
@@ -108,9 +117,16 @@ impl Seat {
         let Some(executed) = self.chain.executed(&vote.ballot.head) else { return };
         for (request, _) in &executed.outcomes {
             for waiter in self.waiters.of(request).iter().filter(|waiter| waiter.early) {
-                let Ok((_, proof)) = executed.state.prove(&executed.head.range, &Query::Outcome(*request)) else { return };
+                let Ok((_, proof)) = executed.state.prove(&executed.head.range, &Query::Outcome(*request))
+                else {
+                    return;
+                };
                 let (view, head) = (vote.ballot.position.view, Box::new(executed.head.clone()));
-                step.reply(waiter.link, waiter.asker.tag, Reply::Vote { view, head, seal: vote.seal.clone(), proof });
+                step.reply(
+                    waiter.link,
+                    waiter.asker.tag,
+                    Reply::Vote { view, head, seal: vote.seal.clone(), proof },
+                );
             }
         }
     }

@@ -68,7 +68,11 @@ impl Chain {
 
     /// The final head, or a candidate.
     pub fn executed(&self, hash: &Hash) -> Option<&Executed> {
-        if *hash == self.last_hash { Some(&self.last) } else { self.candidates.get(hash).map(|held| &held.executed) }
+        if *hash == self.last_hash {
+            Some(&self.last)
+        } else {
+            self.candidates.get(hash).map(|held| &held.executed)
+        }
     }
 
     pub fn holds(&self, hash: &Hash) -> bool {
@@ -125,7 +129,10 @@ impl Chain {
     /// Takes a state from a checkpoint or a copy as final.
     pub fn jump_to(&mut self, snapshot: &Snapshot) {
         let (head, state) = (snapshot.certificate.head.clone(), snapshot.state.clone());
-        self.move_to(Executed { head, state, outcomes: Vec::new(), successors: Vec::new() }, &snapshot.certificate);
+        self.move_to(
+            Executed { head, state, outcomes: Vec::new(), successors: Vec::new() },
+            &snapshot.certificate,
+        );
     }
 
     /// Hands over the candidates' blocks, because their states can no longer be read.
@@ -147,7 +154,8 @@ impl Chain {
         }
         while self.recent_order.len() > RECENT_BLOCKS {
             let oldest = &self.recent[&self.recent_order[0]];
-            if self.last.head.time.since(oldest.head.time) <= RECENT && self.recent_entries <= RECENT_ENTRIES {
+            if self.last.head.time.since(oldest.head.time) <= RECENT && self.recent_entries <= RECENT_ENTRIES
+            {
                 break;
             }
             self.recent_entries -= oldest.batch.entries.len();

@@ -29,7 +29,10 @@ impl Seat {
         if head.epoch != self.term.committee.epoch {
             return Err(Invalid::Epoch { expected: self.term.committee.epoch, found: head.epoch });
         }
-        if view != self.term.view() || head.height <= self.chain.height() || !self.is_within_reach(head.height) {
+        if view != self.term.view()
+            || head.height <= self.chain.height()
+            || !self.is_within_reach(head.height)
+        {
             return Ok(());
         }
         let in_view = self.chain.candidates().filter(|held| held.block.batch.view == view);
@@ -68,11 +71,15 @@ impl Seat {
         {
             work += 1 + orphan.parcel.block.batch.entries.len();
             let checked = self.execute(step, &orphan.parcel.block, orphan.vouched).map(|executed| {
-                executed.and_then(|executed| check_contents(&orphan, &executed).map(|()| executed).map_err(Error::from))
+                executed.and_then(|executed| {
+                    check_contents(&orphan, &executed).map(|()| executed).map_err(Error::from)
+                })
             });
             match checked {
                 Some(Ok(executed)) => self.hold(step, hash, orphan.parcel, executed),
-                Some(Err(Error::Invalid(why))) if !orphan.vouched && orphan.parcel.block.batch.view == self.term.view() => {
+                Some(Err(Error::Invalid(why)))
+                    if !orphan.vouched && orphan.parcel.block.batch.view == self.term.view() =>
+                {
                     step.blame(Peer::Server(self.term.leader()), why);
                 }
                 Some(Err(Error::Invalid(_))) => self.on_bad_block(step),
@@ -83,10 +90,19 @@ impl Seat {
     }
 
     /// `None` if the block cannot be executed here and now.
-    pub(super) fn execute(&self, step: &Step, block: &Block, vouched: bool) -> Option<Result<Executed, Error>> {
+    pub(super) fn execute(
+        &self,
+        step: &Step,
+        block: &Block,
+        vouched: bool,
+    ) -> Option<Result<Executed, Error>> {
         let parent = self.chain.executed(&block.head.parent).filter(|_| !self.catch_up.is_damaged())?;
         let rules = rules(step, self.lineage.committee_at(block.head.epoch)?);
-        Some(if vouched { rules.replay(&parent.head, &parent.state, block) } else { rules.check(&parent.head, &parent.state, block) })
+        Some(if vouched {
+            rules.replay(&parent.head, &parent.state, block)
+        } else {
+            rules.check(&parent.head, &parent.state, block)
+        })
     }
 
     /// Logs an executed block with its content, and acts on whatever was waiting for it.
@@ -115,7 +131,9 @@ impl Seat {
     pub(super) fn parcel(&self, step: &Step, block: &std::sync::Arc<Block>) -> Parcel {
         let content = |entry: &keel_proof::Entry| -> Option<Blob> {
             let request = &entry.signed.request;
-            step.context.disk.chunk(&ChunkId { project: request.key.project, hash: request.inline_content()?.root })
+            step.context
+                .disk
+                .chunk(&ChunkId { project: request.key.project, hash: request.inline_content()?.root })
         };
         let contents = block.batch.entries.iter().map(|entry| content(entry).unwrap_or_default()).collect();
         Parcel { block: block.clone(), contents }
@@ -123,17 +141,23 @@ impl Seat {
 }
 
 /// The content that must ride with a block: its entry's index, its chunk, and what the request says of it.
-pub(super) fn saved_inline<'a>(block: &'a Block, executed: &'a Executed) -> impl Iterator<Item = (usize, ChunkId, Content)> + 'a {
-    block.batch.entries.iter().zip(&executed.outcomes).enumerate().filter_map(|(index, (entry, (_, outcome)))| {
-        let request = &entry.signed.request;
-        let content = request.inline_content().filter(|_| matches!(outcome, Outcome::Saved(_)))?;
-        Some((index, ChunkId { project: request.key.project, hash: content.root }, content))
-    })
+pub(super) fn saved_inline<'a>(
+    block: &'a Block,
+    executed: &'a Executed,
+) -> impl Iterator<Item = (usize, ChunkId, Content)> + 'a {
+    block.batch.entries.iter().zip(&executed.outcomes).enumerate().filter_map(
+        |(index, (entry, (_, outcome)))| {
+            let request = &entry.signed.request;
+            let content = request.inline_content().filter(|_| matches!(outcome, Outcome::Saved(_)))?;
+            Some((index, ChunkId { project: request.key.project, hash: content.root }, content))
+        },
+    )
 }
 
 fn check_contents(orphan: &Orphan, executed: &Executed) -> Result<(), Invalid> {
     let Parcel { block, contents } = &orphan.parcel;
-    let whole = saved_inline(block, executed)
-        .all(|(index, _, content)| contents.get(index).is_some_and(|bytes| Content::of_chunk(bytes) == content));
+    let whole = saved_inline(block, executed).all(|(index, _, content)| {
+        contents.get(index).is_some_and(|bytes| Content::of_chunk(bytes) == content)
+    });
     if whole { Ok(()) } else { Err(Invalid::Content) }
 }

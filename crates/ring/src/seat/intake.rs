@@ -66,7 +66,12 @@ impl Seat {
         matches!(self.chain.last().state.outcome(request), Ok(Some(_)))
     }
 
-    pub(super) fn take_in(&mut self, step: &mut Step, request: RequestKey, update: Update) -> Result<(), Declined> {
+    pub(super) fn take_in(
+        &mut self,
+        step: &mut Step,
+        request: RequestKey,
+        update: Update,
+    ) -> Result<(), Declined> {
         let author = update.entry.signed.request.author;
         match self.pool.get(&request) {
             Some(pending) if pending.update.entry.receipts == update.entry.receipts => return Ok(()),
@@ -75,25 +80,37 @@ impl Seat {
         }
         // At capacity the leader is timed on the guaranteed share alone, and needs no copies of the rest.
         let following = self.term.leader() != self.me;
-        let excess = following && step.throughput.at_capacity(step.instant()) && self.pool.held_by(&author) >= GUARANTEED;
+        let excess = following
+            && step.throughput.at_capacity(step.instant())
+            && self.pool.held_by(&author) >= GUARANTEED;
         let stranger = !self.is_entitled(&update.entry.signed.request);
         if excess || !self.pool.has_room(&author, stranger) {
             return Err(Declined::Busy);
         }
-        self.check_update(step, &update).map_err(|why| Declined::Invalid(self.term.committee.epoch, why.to_string()))?;
+        self.check_update(step, &update)
+            .map_err(|why| Declined::Invalid(self.term.committee.epoch, why.to_string()))?;
         if !following && !update.content.is_empty() && step.context.disk.nearly_full() {
             return Err(Declined::Full);
         }
         self.pool.remove(&request);
         self.pool.insert(request, update, stranger);
-        if following { self.forward(step, request) } else { self.pool.enqueue(request) }
+        if following {
+            self.forward(step, request)
+        } else {
+            self.pool.enqueue(request)
+        }
         Ok(())
     }
 
     fn check_update(&self, step: &Step, update: &Update) -> Result<(), Invalid> {
         self.rules(step).admit(&update.entry, step.now.time)?;
         match update.entry.signed.request.inline_content() {
-            Some(content) if content.size == update.content.len() as u64 && content.root == Hash::of_bytes(&update.content) => Ok(()),
+            Some(content)
+                if content.size == update.content.len() as u64
+                    && content.root == Hash::of_bytes(&update.content) =>
+            {
+                Ok(())
+            }
             None if update.content.is_empty() => Ok(()),
             _ => Err(Invalid::Content),
         }
@@ -104,14 +121,20 @@ impl Seat {
         if let Op::Rekey { .. } = request.op {
             return self.term.committee.members.iter().any(|member| member.identity == request.author);
         }
-        self.chain.last().state.right(request.key.project, &request.author).is_ok_and(|right| right >= Some(Right::Write))
+        self.chain
+            .last()
+            .state
+            .right(request.key.project, &request.author)
+            .is_ok_and(|right| right >= Some(Right::Write))
     }
 
     /// Whether a leader is obliged to take this request, wherever its clock stands within the tolerance.
     pub(super) fn is_still_owed(&self, step: &Step, request: &RequestKey) -> bool {
         let rules = self.rules(step);
         let times = [step.now.time - CLOCK_TOLERANCE * 2, step.now.time + CLOCK_TOLERANCE];
-        self.pool.get(request).is_some_and(|pending| times.iter().all(|at| rules.admit(&pending.update.entry, *at).is_ok()))
+        self.pool
+            .get(request)
+            .is_some_and(|pending| times.iter().all(|at| rules.admit(&pending.update.entry, *at).is_ok()))
     }
 
     fn forward(&mut self, step: &mut Step, request: RequestKey) {

@@ -87,7 +87,12 @@ struct Term {
 impl Term {
     fn new(committee: Arc<Committee>, start: Tip) -> Self {
         Self {
-            promise: Promise { epoch: committee.epoch, view: committee.first_view, tip: Some(start), prepared: None },
+            promise: Promise {
+                epoch: committee.epoch,
+                view: committee.first_view,
+                tip: Some(start),
+                prepared: None,
+            },
             committee,
             start,
             lock: None,
@@ -117,7 +122,8 @@ impl Seat {
         let committee = Arc::clone(lineage.committee());
         let founders = lineage.committee_at(Epoch(0)).expect("a lineage starts with its founders");
         let genesis = rules(step, founders).genesis(step.context.disk.nodes(committee.ring));
-        let last_head = lineage.since(Epoch(0)).last().map_or(&genesis.head, |succession| succession.last_head());
+        let last_head =
+            lineage.since(Epoch(0)).last().map_or(&genesis.head, |succession| succession.last_head());
         let mut seat = Self {
             me: step.context.me,
             term: Term::new(committee, last_head.into()),
@@ -144,7 +150,13 @@ impl Seat {
         }
     }
 
-    fn dispatch(&mut self, step: &mut Step, from: ServerId, epoch: Epoch, message: ToMember) -> Result<(), Invalid> {
+    fn dispatch(
+        &mut self,
+        step: &mut Step,
+        from: ServerId,
+        epoch: Epoch,
+        message: ToMember,
+    ) -> Result<(), Invalid> {
         let current = self.term.committee.epoch;
         match message {
             // These carry their own proof, or ask for it, so they cross epochs.
@@ -183,7 +195,12 @@ impl Seat {
 
     /// Tells a fresh read our lock, which is at or past every commit vote that we have cast.
     pub fn attest(&self, step: &mut Step, to: Peer, nonce: Hash) {
-        self.vouch(step, Claim::Fresh { nonce, position: self.term.locked_at().unwrap_or_default() }, to, Tag(0));
+        self.vouch(
+            step,
+            Claim::Fresh { nonce, position: self.term.locked_at().unwrap_or_default() },
+            to,
+            Tag(0),
+        );
     }
 
     pub fn vouch(&self, step: &mut Step, claim: Claim, to: Peer, tag: Tag) {

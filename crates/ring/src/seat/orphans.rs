@@ -77,7 +77,8 @@ impl Orphans {
     }
 
     pub fn drop_up_to(&mut self, height: Height) {
-        let passed = |(hash, orphan): (&Hash, &Orphan)| (orphan.parcel.block.head.height <= height).then_some(*hash);
+        let passed =
+            |(hash, orphan): (&Hash, &Orphan)| (orphan.parcel.block.head.height <= height).then_some(*hash);
         for hash in self.by_hash.iter().filter_map(passed).collect::<Vec<_>>() {
             self.remove(&hash);
         }

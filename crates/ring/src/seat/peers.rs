@@ -24,7 +24,8 @@ struct Heard {
 
 impl Peers {
     pub fn hear(&mut self, now: Instant, from: ServerId, progress: Progress) {
-        let heard = self.0.entry(from).or_insert(Heard { at: now, latest: progress, earlier: progress, fit: None });
+        let heard =
+            self.0.entry(from).or_insert(Heard { at: now, latest: progress, earlier: progress, fit: None });
         heard.at = now;
         heard.earlier = std::mem::replace(&mut heard.latest, progress);
         if progress.fit {

@@ -54,7 +54,9 @@ impl Pending {
     }
 
     fn bytes(&self) -> usize {
-        OVERHEAD_BYTES + self.update.content.len() + borsh::object_length(&self.update.entry).unwrap_or_default()
+        OVERHEAD_BYTES
+            + self.update.content.len()
+            + borsh::object_length(&self.update.entry).unwrap_or_default()
     }
 }
 
@@ -109,7 +111,9 @@ impl Pool {
     }
 
     pub fn drop_expired(&mut self, time: Time) {
-        while let Some((&request, _)) = self.requests.first_key_value().filter(|(first, _)| first.expires < time) {
+        while let Some((&request, _)) =
+            self.requests.first_key_value().filter(|(first, _)| first.expires < time)
+        {
             self.remove(&request);
         }
     }

@@ -49,7 +49,8 @@ impl Lead {
 impl Seat {
     pub(super) fn take_the_lead(&mut self, step: &Step, base: Tip) {
         let late_after = self.save_time(step) + LATE_AFTER;
-        self.term.lead = Some(Lead { tip: base, last_proposal: None, in_flight: VecDeque::new(), late_after });
+        self.term.lead =
+            Some(Lead { tip: base, last_proposal: None, in_flight: VecDeque::new(), late_after });
     }
 
     pub(super) fn next_proposal(&self) -> Option<Instant> {
@@ -84,7 +85,8 @@ impl Seat {
         let view = self.term.view();
         let tip = self.term.lead.as_ref().expect("only a leader proposes").tip;
         let parent = self.chain.executed(&tip.hash).expect("a leader holds its tip");
-        let mut draft = self.rules(step).draft(&parent.head, &parent.state, view, step.now.time.max(parent.head.time));
+        let mut draft =
+            self.rules(step).draft(&parent.head, &parent.state, view, step.now.time.max(parent.head.time));
         let contents = self.fill(&mut draft)?;
         let (block, executed) = draft.finish()?;
         let tip = Tip::from(&block.head);

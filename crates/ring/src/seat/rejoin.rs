@@ -11,12 +11,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use keel_machine::Instant;
-use keel_proof::{Blob, Claim, Entry, Epoch, Hash, Height, Op, Phase, Position, Request, Seal, ServerId, View};
+use keel_proof::{
+    Blob, Claim, Entry, Epoch, Hash, Height, Op, Phase, Position, Request, Seal, ServerId, View,
+};
 use keel_wire::ring::{Standing, ToMember, Update};
 
+use super::Seat;
 use super::chain::Held;
 use super::execute::saved_inline;
-use super::Seat;
 use crate::record::{Promise, SeatRecord, Tip};
 use crate::step::Step;
 
@@ -106,16 +108,26 @@ impl Seat {
             }
         }
         let epoch = self.term.committee.epoch;
-        assert!(promised.is_none_or(|promise| promise.epoch <= epoch), "an epoch is logged before its promises");
+        assert!(
+            promised.is_none_or(|promise| promise.epoch <= epoch),
+            "an epoch is logged before its promises"
+        );
         if let Some(promise) = promised.filter(|promise| promise.epoch == epoch) {
-            assert!(promise.view >= self.term.view() || self.term.lock.is_some(), "only a lock outruns a promise");
+            assert!(
+                promise.view >= self.term.view() || self.term.lock.is_some(),
+                "only a lock outruns a promise"
+            );
             if promise.view >= self.term.view() {
                 self.term.promise = promise;
             }
             self.term.promise.prepared = promise.prepared;
         }
+        if let Some(lock) = self.term.lock.clone() {
+            self.learn(step, &lock);
+        }
         if promised.is_some() {
-            self.rejoin.high_water = Some(HighWater { promise: self.term.promise, lock: self.term.locked_at() });
+            self.rejoin.high_water =
+                Some(HighWater { promise: self.term.promise, lock: self.term.locked_at() });
         }
     }
 
@@ -190,7 +202,8 @@ impl Seat {
         if self.rejoin.is_done() {
             return;
         }
-        let votes = standing.your_votes.iter().map(|vote| (epoch, Claim::Vote(vote.phase, vote.ballot), &vote.seal));
+        let votes =
+            standing.your_votes.iter().map(|vote| (epoch, Claim::Vote(vote.phase, vote.ballot), &vote.seal));
         let changes = standing.your_view_change.iter();
         let changes = changes.map(|it| (epoch, Claim::ViewChange { view: it.view, lock: it.lock }, &it.seal));
         let quorums = standing.certificate.iter().map(|certificate| &certificate.0).chain(&standing.lock);
@@ -199,7 +212,9 @@ impl Seat {
             Some((quorum.head.epoch, Claim::Vote(quorum.phase, quorum.ballot()), seal))
         });
         let mut shown = votes.chain(changes).chain(in_quorums);
-        if shown.any(|(epoch, claim, seal)| !self.rejoin.remembers(epoch, claim) && self.is_ours(step, epoch, claim, seal)) {
+        if shown.any(|(epoch, claim, seal)| {
+            !self.rejoin.remembers(epoch, claim) && self.is_ours(step, epoch, claim, seal)
+        }) {
             step.rare(self.ring(), "found its disk rolled back");
             step.forswear_key();
         }
@@ -218,7 +233,8 @@ impl Seat {
         }
         self.rejoin.next_try = step.instant() + REKEY_REPEAT;
         let committee = &self.term.committee;
-        let mut earlier = (0..committee.epoch.0).filter_map(|epoch| self.lineage.committee_at(Epoch(epoch))?.member(self.me).ok());
+        let mut earlier = (0..committee.epoch.0)
+            .filter_map(|epoch| self.lineage.committee_at(Epoch(epoch))?.member(self.me).ok());
         if earlier.any(|member| member.voting == step.sealer.key().public()) {
             step.rare(self.ring(), "came back with a retired key");
             step.forswear_key();

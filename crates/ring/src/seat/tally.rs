@@ -44,7 +44,11 @@ impl Tally {
             slot.votes.push((from, ballot.head, seal));
             return None;
         };
-        (*head != ballot.head).then(|| Vote { phase, ballot: Ballot { head: *head, ..ballot }, seal: seal.clone() })
+        (*head != ballot.head).then(|| Vote {
+            phase,
+            ballot: Ballot { head: *head, ..ballot },
+            seal: seal.clone(),
+        })
     }
 
     /// The views and phases in which anyone has voted at this height.
@@ -67,15 +71,19 @@ impl Tally {
         loop {
             let agreeing = || slot.votes.iter().filter(|(_, head, _)| *head == ballot.head);
             agreeing().nth(committee.quorum() - 1)?;
-            let mut votes: Vec<_> = agreeing().take(committee.quorum()).map(|(by, _, seal)| (*by, seal.clone())).collect();
+            let mut votes: Vec<_> =
+                agreeing().take(committee.quorum()).map(|(by, _, seal)| (*by, seal.clone())).collect();
             votes.sort_by_key(|(server, _)| *server);
-            if let Ok(quorum) = verifier.quorum(committee, Arc::new(Quorum { phase, view, head: head.clone(), votes })) {
+            if let Ok(quorum) =
+                verifier.quorum(committee, Arc::new(Quorum { phase, view, head: head.clone(), votes }))
+            {
                 slot.decided = true;
                 return Some(quorum);
             }
             let statement = committee.statement(Claim::Vote(phase, ballot));
             let forged = slot.votes.iter().position(|(by, head, seal)| {
-                let verified = committee.member(*by).and_then(|member| verifier.seal(&member.voting, &statement, seal));
+                let verified =
+                    committee.member(*by).and_then(|member| verifier.seal(&member.voting, &statement, seal));
                 *head == ballot.head && verified.is_err()
             })?;
             slot.votes.remove(forged);
@@ -85,7 +93,8 @@ impl Tally {
     /// The highest head of this view that more than `faults` members voted for, so an honest one holds it.
     pub fn highest_seconded(&self, view: View, faults: usize) -> Option<(Height, Hash)> {
         self.slots.iter().rev().filter(|((_, of, _), _)| *of == view).find_map(|((height, ..), slot)| {
-            let seconded = |head: &&Hash| slot.votes.iter().filter(|(_, other, _)| other == *head).count() > faults;
+            let seconded =
+                |head: &&Hash| slot.votes.iter().filter(|(_, other, _)| other == *head).count() > faults;
             slot.votes.iter().map(|(_, head, _)| head).find(seconded).map(|head| (*height, *head))
         })
     }

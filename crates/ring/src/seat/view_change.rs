@@ -46,7 +46,10 @@ impl Changes {
     }
 
     pub fn locks_for(&self, view: View) -> impl Iterator<Item = &Verified<Arc<Quorum>>> {
-        self.statements.values().filter(move |(signed, _)| signed.view == view).filter_map(|(_, lock)| lock.as_ref())
+        self.statements
+            .values()
+            .filter(move |(signed, _)| signed.view == view)
+            .filter_map(|(_, lock)| lock.as_ref())
     }
 }
 
@@ -105,7 +108,13 @@ impl Seat {
         self.try_new_view(step);
     }
 
-    pub(super) fn announce_view_change(&mut self, step: &mut Step, view: View, lock: Option<Ballot>, seal: Seal) {
+    pub(super) fn announce_view_change(
+        &mut self,
+        step: &mut Step,
+        view: View,
+        lock: Option<Ballot>,
+        seal: Seal,
+    ) {
         if let Some(proof) = self.term.changes.pledged.clone().filter(|_| view == self.term.view()) {
             self.term.changes.statements.insert(self.me, (ViewChange { view, lock, seal }, proof));
             self.send_view_change(step);
@@ -115,8 +124,13 @@ impl Seat {
 
     fn send_view_change(&mut self, step: &mut Step) {
         self.term.changes.repeat_at = step.instant() + REPEAT;
-        if let Some((signed, lock)) = self.term.changes.statements.get(&self.me).filter(|(it, _)| it.view == self.term.view()) {
-            self.broadcast(step, ToMember::ViewChange { signed: signed.clone(), lock: lock.clone().map(Verified::into_inner) });
+        if let Some((signed, lock)) =
+            self.term.changes.statements.get(&self.me).filter(|(it, _)| it.view == self.term.view())
+        {
+            self.broadcast(
+                step,
+                ToMember::ViewChange { signed: signed.clone(), lock: lock.clone().map(Verified::into_inner) },
+            );
         }
     }
 
@@ -141,15 +155,26 @@ impl Seat {
         Ok(())
     }
 
-    pub(super) fn check_view_change(&self, step: &Step, from: ServerId, signed: &ViewChange) -> Result<(), Invalid> {
+    pub(super) fn check_view_change(
+        &self,
+        step: &Step,
+        from: ServerId,
+        signed: &ViewChange,
+    ) -> Result<(), Invalid> {
         if signed.lock.is_some_and(|lock| lock.position.view >= signed.view) {
             return Err(Invalid::Malformed("a view change with a lock from the view that it enters"));
         }
-        let statement = self.term.committee.statement(Claim::ViewChange { view: signed.view, lock: signed.lock });
+        let statement =
+            self.term.committee.statement(Claim::ViewChange { view: signed.view, lock: signed.lock });
         step.context.verifier.seal(&self.term.committee.member(from)?.voting, &statement, &signed.seal)
     }
 
-    fn check_lock(&self, step: &Step, claimed: Option<Ballot>, proof: Option<Arc<Quorum>>) -> Result<Lock, Invalid> {
+    fn check_lock(
+        &self,
+        step: &Step,
+        claimed: Option<Ballot>,
+        proof: Option<Arc<Quorum>>,
+    ) -> Result<Lock, Invalid> {
         if claimed != proof.as_ref().map(|proof| proof.ballot()) {
             return Err(Invalid::Malformed("a lock without its proof"));
         }
@@ -164,7 +189,8 @@ impl Seat {
         }
         let usable = |lock: &Lock| lock.as_ref().is_none_or(|lock| !self.lacks_chain_of(lock));
         let statements = self.term.changes.statements.iter();
-        let counted: Vec<_> = statements.filter(|(_, (signed, lock))| signed.view == view && usable(lock)).collect();
+        let counted: Vec<_> =
+            statements.filter(|(_, (signed, lock))| signed.view == view && usable(lock)).collect();
         if counted.len() < self.term.committee.quorum() {
             return;
         }

@@ -38,7 +38,8 @@ impl Seat {
         proposals.map(|(&height, &hash)| Tip { height, hash }).find(|next| {
             self.chain.executed(&next.hash).is_some_and(|executed| {
                 let (stamp, clock) = (executed.head.time, step.now.time);
-                stamp.since(clock).max(clock.since(stamp)) <= CLOCK_TOLERANCE && self.chain.descends(next.hash, tip)
+                stamp.since(clock).max(clock.since(stamp)) <= CLOCK_TOLERANCE
+                    && self.chain.descends(next.hash, tip)
             })
         })
     }
@@ -48,7 +49,10 @@ impl Seat {
         let promise = self.term.promise;
         if let Some(base) = promise.tip
             && promise.prepared.is_none_or(|prepared| prepared.view < promise.view)
-            && self.chain.executed(&base.hash).is_some_and(|base| base.head.handover.is_some() && base.head.epoch == promise.epoch)
+            && self
+                .chain
+                .executed(&base.hash)
+                .is_some_and(|base| base.head.handover.is_some() && base.head.epoch == promise.epoch)
         {
             step.rare(self.ring(), "voted again for a handover");
             self.pledge_prepare(step, base);
@@ -99,9 +103,17 @@ impl Seat {
     }
 
     fn count_votes(&mut self, step: &mut Step, phase: Phase, ballot: Ballot) {
-        let Some(executed) = self.chain.executed(&ballot.head).filter(|it| it.head.height == ballot.position.height) else { return };
+        let Some(executed) =
+            self.chain.executed(&ballot.head).filter(|it| it.head.height == ballot.position.height)
+        else {
+            return;
+        };
         let term = &mut self.term;
-        let Some(quorum) = term.tally.quorum(&step.context.verifier, &term.committee, phase, ballot, &executed.head) else { return };
+        let Some(quorum) =
+            term.tally.quorum(&step.context.verifier, &term.committee, phase, ballot, &executed.head)
+        else {
+            return;
+        };
         self.learn(step, &quorum);
         if phase == Phase::Prepare && ballot.position.view == self.term.view() && self.may_vote(step) {
             assert!(self.term.locked_at() >= Some(ballot.position), "a member locks before it commits");

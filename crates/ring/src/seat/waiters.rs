@@ -52,7 +52,7 @@ impl Waiters {
     pub fn take(&mut self, request: &RequestKey) -> Vec<Waiter> {
         let waiters = self.by_request.remove(request).unwrap_or_default();
         for waiter in &waiters {
-            self.by_link.entry(waiter.link).and_modify(|requests| drop(requests.remove(request)));
+            self.by_link.entry(waiter.link).and_modify(|requests| _ = requests.remove(request));
         }
         self.count -= waiters.len();
         waiters
@@ -70,7 +70,9 @@ impl Waiters {
     }
 
     pub fn drop_expired(&mut self, time: Time) {
-        while let Some((&request, _)) = self.by_request.first_key_value().filter(|(first, _)| first.expires < time) {
+        while let Some((&request, _)) =
+            self.by_request.first_key_value().filter(|(first, _)| first.expires < time)
+        {
             self.take(&request);
         }
     }

@@ -115,7 +115,11 @@ impl Seat {
         }
         self.watch.complaints.insert(from, (view, step.instant()));
         // A leader that asks for the very next view resigns. One that asks for its home's does not.
-        if from == self.term.leader() && from != self.me && view == self.term.view().next() && self.may_vote(step) {
+        if from == self.term.leader()
+            && from != self.me
+            && view == self.term.view().next()
+            && self.may_vote(step)
+        {
             self.watch.resigned = true;
             self.complain(step, self.next_good_view(step));
         }
@@ -125,7 +129,8 @@ impl Seat {
     pub(super) fn tick_watch(&mut self, step: &mut Step, stalled: bool) {
         let now = step.instant();
         let fit = 1 + self.others().filter(|server| self.peers.fit_for(now, *server).is_some()).count();
-        let changing_alone = self.term.promise.tip.is_none() && self.entered_count() < self.term.committee.quorum();
+        let changing_alone =
+            self.term.promise.tip.is_none() && self.entered_count() < self.term.committee.quorum();
         if stalled || fit < self.term.committee.quorum() {
             // No leader could have done better.
             return self.watch.excuse(now);
@@ -136,7 +141,8 @@ impl Seat {
         }
         if changing_alone {
             self.watch.excuse(now);
-        } else if self.term.leader() == self.me && self.term.promise.tip.is_some() && self.term.lead.is_none() {
+        } else if self.term.leader() == self.me && self.term.promise.tip.is_some() && self.term.lead.is_none()
+        {
             step.rare(self.ring(), "resigned");
             self.complain(step, self.term.view().next());
         } else if self.leader_has_failed(step) {
@@ -147,7 +153,11 @@ impl Seat {
     }
 
     fn entered_count(&self) -> usize {
-        self.term.committee.servers().filter(|server| self.term.changes.entered(*server) >= self.term.view()).count()
+        self.term
+            .committee
+            .servers()
+            .filter(|server| self.term.changes.entered(*server) >= self.term.view())
+            .count()
     }
 
     fn leader_has_failed(&mut self, step: &mut Step) -> bool {
@@ -182,7 +192,9 @@ impl Seat {
         let at_capacity = step.throughput.at_capacity(now);
         // At capacity the pipeline itself runs late, through no fault of the leader's.
         let bound = if at_capacity { bound * 3 } else { bound };
-        while let Some(&(_, request)) = self.pool.timed.front().filter(|(at, _)| self.watch.waited(now, *at) > bound) {
+        while let Some(&(_, request)) =
+            self.pool.timed.front().filter(|(at, _)| self.watch.waited(now, *at) > bound)
+        {
             let excused = self.pool.get(&request).is_none_or(|pending| at_capacity && !pending.guaranteed);
             if !excused && self.is_still_owed(step, &request) {
                 return Some(request);
@@ -218,7 +230,8 @@ impl Seat {
     fn home_view(&self, step: &Step) -> Option<View> {
         let (now, home) = (step.instant(), self.term.committee.members[0].server);
         let fit = home == self.me || self.peers.fit_for(now, home) >= Some(HOME_PROBATION);
-        let settled = self.term.promise.tip.is_some() && self.watch.waited(now, Instant::default()) > HOME_PROBATION;
+        let settled =
+            self.term.promise.tip.is_some() && self.watch.waited(now, Instant::default()) > HOME_PROBATION;
         let due = fit && settled && !self.bench.holds(now, home);
         self.coming_views().find(|view| due && self.term.committee.leader(*view).server == home)
     }
@@ -232,10 +245,12 @@ impl Seat {
     /// Benches the leader that `next` replaces, unless the ring is only going home.
     pub(super) fn judge_outgoing_leader(&mut self, step: &mut Step, next: View) {
         let (now, leader) = (step.instant(), self.term.leader());
-        let going_home = self.term.committee.leader(next) == &self.term.committee.members[0] && self.home_view(step).is_some();
+        let going_home = self.term.committee.leader(next) == &self.term.committee.members[0]
+            && self.home_view(step).is_some();
         if !going_home && self.rejoin.is_done() {
             step.rare(self.ring(), "deposed a leader");
-            let absent = self.watch.resigned || leader == self.me || self.peers.fit_for(now, leader).is_none();
+            let absent =
+                self.watch.resigned || leader == self.me || self.peers.fit_for(now, leader).is_none();
             self.bench.depose(now, leader, absent);
             let most = self.term.committee.faults() as u32 + STRETCHES;
             self.watch.failed_leaders = (self.watch.failed_leaders + 1).min(most);
