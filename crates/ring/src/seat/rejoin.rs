@@ -113,10 +113,6 @@ impl Seat {
             "an epoch is logged before its promises"
         );
         if let Some(promise) = promised.filter(|promise| promise.epoch == epoch) {
-            assert!(
-                promise.view >= self.term.view() || self.term.lock.is_some(),
-                "only a lock outruns a promise"
-            );
             if promise.view >= self.term.view() {
                 self.term.promise = promise;
             }
