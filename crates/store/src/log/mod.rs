@@ -15,6 +15,8 @@ mod files;
 mod format;
 mod memory;
 mod recovery;
+#[cfg(test)]
+mod tests;
 
 use std::collections::VecDeque;
 use std::{io, mem};

@@ -1,0 +1,176 @@
+use proptest::prelude::*;
+
+use super::*;
+
+/// Small, so that a few records fill a segment.
+const SEGMENT_BYTES: u64 = FIRST_GROUP + 2000;
+
+fn open(files: &MemoryFiles) -> (Log<MemoryFiles>, Vec<Blob>) {
+    Log::open(files.clone(), SEGMENT_BYTES, |_| true).unwrap()
+}
+
+fn record(number: usize) -> Blob {
+    number.to_le_bytes().repeat(1 + number * 37 % 150).into()
+}
+
+fn commit(log: &mut Log<MemoryFiles>) -> io::Result<()> {
+    log.write().and_then(|()| log.sync())
+}
+
+/// A log of several segments, one record to a group.
+fn filled(records: usize) -> (MemoryFiles, Log<MemoryFiles>) {
+    let files = MemoryFiles::default();
+    let (mut log, _) = open(&files);
+    for number in 0..records {
+        log.append(record(number));
+        commit(&mut log).unwrap();
+    }
+    (files, log)
+}
+
+#[derive(Clone, Debug)]
+enum Step {
+    Append,
+    Mark,
+    Forget,
+    Commit,
+    /// Stops a commit after so many changes, and the recovery too, then loses power or only the process.
+    Crash {
+        commit: u32,
+        recovery: u32,
+        lost: Option<Vec<bool>>,
+    },
+}
+
+fn step() -> impl Strategy<Value = Step> {
+    let lost = prop::option::of(prop::collection::vec(any::<bool>(), 1..12));
+    let crash =
+        (0..9u32, 0..6u32, lost).prop_map(|(commit, recovery, lost)| Step::Crash { commit, recovery, lost });
+    prop_oneof![8 => Just(Step::Append), 1 => Just(Step::Mark), 1 => Just(Step::Forget), 4 => Just(Step::Commit), 2 => crash]
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(2000))]
+
+    #[test]
+    fn a_crash_at_any_point_keeps_all_that_was_synced(steps in prop::collection::vec(step(), 0..120)) {
+        let files = MemoryFiles::default();
+        let (mut log, _) = open(&files);
+        let (mut appended, mut mark, mut floor) = (Vec::new(), 0, 0);
+        let mut synced = 0..0;
+        for (number, step) in steps.into_iter().enumerate() {
+            match step {
+                Step::Append => {
+                    appended.push(record(number));
+                    log.append(record(number));
+                }
+                Step::Mark => {
+                    mark = appended.len();
+                    log.mark();
+                }
+                Step::Forget => {
+                    floor = mark;
+                    log.forget();
+                }
+                Step::Commit => {
+                    commit(&mut log).unwrap();
+                    if appended.len() > synced.end {
+                        synced = floor..appended.len();
+                    }
+                }
+                Step::Crash { commit: in_commit, recovery, lost } => {
+                    let mut lost = lost.map(|pattern| pattern.into_iter().cycle());
+                    files.fail_after(Some(in_commit));
+                    commit(&mut log).ok();
+                    files.fail_after(Some(recovery));
+                    Log::open(files.clone(), SEGMENT_BYTES, |_| true).ok();
+                    lost.iter_mut().for_each(|lost| files.lose_power(|| lost.next().unwrap()));
+                    files.fail_after(None);
+                    let records;
+                    (log, records) = open(&files);
+                    prop_assert!(records == appended[synced] || records == appended[floor..]);
+                    (synced, appended, mark, floor) = (0..records.len(), records, 0, 0);
+                }
+            }
+        }
+    }
+
+    #[test]
+    fn a_flipped_bit_loses_everything_or_nothing(file in any::<prop::sample::Index>(), bit in 0..60_000usize) {
+        let (mut files, _) = filled(20);
+        let file = *file.get(&files.list().unwrap());
+        let bytes = files.read(file).unwrap().unwrap();
+        let at = bit / 8 % bytes.len();
+        files.write(file, at as u64, &[bytes[at] ^ (1 << (bit % 8))]).unwrap();
+        let (_, records) = open(&files);
+        prop_assert!(records.is_empty() || records == (0..20).map(record).collect::<Vec<_>>());
+    }
+}
+
+#[test]
+fn a_damaged_last_group_is_amnesia_and_not_a_torn_tail() {
+    let (mut files, log) = filled(20);
+    let last = log.segments.back().unwrap();
+    files.write(last.number, last.synced - 8, &[0xff; 8]).unwrap();
+    assert_eq!(open(&files).1, []);
+}
+
+#[test]
+fn any_missing_segment_is_amnesia() {
+    let (whole, _) = filled(20);
+    assert!(whole.list().unwrap().len() >= 3);
+    for segment in whole.list().unwrap() {
+        let mut files = whole.copy();
+        files.remove(segment).unwrap();
+        assert_eq!(open(&files).1, [], "without segment {segment}");
+    }
+}
+
+#[test]
+fn a_log_works_again_after_amnesia() {
+    let (mut files, _) = filled(20);
+    files.remove(2).unwrap();
+    let (mut log, _) = open(&files);
+    log.append(record(7));
+    commit(&mut log).unwrap();
+    assert_eq!(open(&files).1, [record(7)]);
+}
+
+#[test]
+fn a_group_whose_chunk_was_lost_is_cut_for_good() {
+    let (files, mut log) = filled(1);
+    log.accompany(ChunkId { project: keel_proof::ProjectId(1), hash: Hash::default() });
+    log.append(record(1));
+    log.write().and_then(|()| log.flush()).unwrap();
+    assert_eq!(open(&files.copy()).1, [record(0), record(1)]);
+    assert_eq!(Log::open(files.clone(), SEGMENT_BYTES, |_| false).unwrap().1, [record(0)]);
+    files.lose_power(|| true);
+    assert_eq!(open(&files).1, [record(0)]);
+}
+
+#[test]
+fn forgetting_bounds_the_files() {
+    let (files, mut log) = filled(0);
+    for number in 0..1000 {
+        log.append(record(number));
+        commit(&mut log).unwrap();
+        if number % 10 == 9 {
+            log.forget();
+            log.mark();
+        }
+    }
+    assert!(files.list().unwrap().len() <= 12);
+    assert_eq!(open(&files).1, (980..1000).map(record).collect::<Vec<_>>());
+}
+
+#[test]
+fn a_later_format_is_refused_and_left_alone() {
+    let (mut files, _) = filled(1);
+    let mut header = files.read(1).unwrap().unwrap()[..480].to_vec();
+    header[0] = 2;
+    header.extend(Hash::of_bytes(&header).0);
+    files.write(1, 0, &header).unwrap();
+    let error = Log::open(files.clone(), SEGMENT_BYTES, |_| true).err().unwrap();
+    assert_eq!(error.kind(), io::ErrorKind::Unsupported);
+    assert_eq!(files.list().unwrap(), [1]);
+}

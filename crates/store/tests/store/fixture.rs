@@ -1,0 +1,130 @@
+//! A store in a temporary folder, and a ring of four whose keys can certify any state.
+
+use std::path::PathBuf;
+use std::sync::{Arc, mpsc};
+
+use keel_machine::{Part, Recovered, Snapshot, Ticket};
+use keel_proof::content::{ChunkId, Content};
+use keel_proof::state::State;
+use keel_proof::*;
+use keel_store::{Completion, Config, Store};
+
+pub const RING: RingId = RingId::CATALOG;
+
+pub struct Server {
+    pub folder: tempfile::TempDir,
+    pub config: Config,
+    pub directory: Directory,
+}
+
+pub struct Running {
+    pub store: Store,
+    pub recovered: Recovered,
+    pub completions: mpsc::Receiver<Completion>,
+}
+
+fn voting(server: ServerId) -> SecretKey {
+    SecretKey::from_seed(Hash::of("voting", &server).0)
+}
+
+impl Server {
+    pub fn new(role: Role) -> Self {
+        let member = |id: u16| {
+            let (server, key) = (ServerId(id.into()), voting(ServerId(id.into())).public());
+            Member { server, site: SiteId(id), identity: key, voting: key }
+        };
+        let founding = Founding {
+            name: "test".into(),
+            time: Time(0),
+            administrators: Administrators { keys: Default::default(), threshold: 1 },
+            sites: Vec::new(),
+            servers: Vec::new(),
+            rings: vec![RingPlan { ring: RING, members: (0..4).map(member).collect() }],
+        };
+        let directory = Directory::new(founding).unwrap();
+        Self { folder: tempfile::tempdir().unwrap(), config: Config::new(role), directory }
+    }
+
+    pub fn path(&self, name: &str) -> PathBuf {
+        self.folder.path().join(name)
+    }
+
+    pub fn try_start(&self) -> Result<Running, keel_store::Error> {
+        let (sender, completions) = mpsc::channel();
+        let report = move |completion| drop(sender.send(completion));
+        let (store, recovered) =
+            Store::open(self.folder.path(), &self.config, &self.directory, &Verifier::default(), report)?;
+        Ok(Running { store, recovered, completions })
+    }
+
+    pub fn start(&self) -> Running {
+        self.try_start().unwrap()
+    }
+
+    pub fn certify(&self, height: u64, state: &State) -> Snapshot {
+        let lineage = self.directory.lineage(RING).unwrap();
+        let committee = lineage.committee();
+        let head = Head {
+            cluster: committee.cluster,
+            ring: RING,
+            range: committee.range.clone(),
+            epoch: Epoch(0),
+            height: Height(height),
+            parent: Hash::default(),
+            time: Time(0),
+            batch: Hash::default(),
+            root: state.root(),
+            handover: None,
+        };
+        let statement = committee.statement(Claim::Vote(Phase::Commit, head.ballot(View(0))));
+        let votes = (0..3).map(ServerId).map(|id| (id, Seal::alone(&voting(id), &statement))).collect();
+        let quorum = Quorum { phase: Phase::Commit, view: View(0), head, votes };
+        let certificate = Verifier::default().certificate(committee, Certificate(Arc::new(quorum))).unwrap();
+        Snapshot { lineage, certificate, state: state.clone() }
+    }
+}
+
+impl Running {
+    pub fn sync(&self, part: Part) {
+        self.store.sync(part, Ticket(1));
+        let completion = self.completions.recv().unwrap();
+        assert!(matches!(completion, Completion::Synced(of, Ticket(1)) if of == part), "{completion:?}");
+    }
+
+    pub fn checkpoint(&self, snapshot: Snapshot) {
+        self.store.checkpoint(Part::Tree, Ticket(1), vec![snapshot]);
+        let completion = self.completions.recv().unwrap();
+        assert!(matches!(completion, Completion::Checkpointed(Part::Tree, Ticket(1))), "{completion:?}");
+    }
+}
+
+/// Incompressible, and different for every number.
+pub fn chunk(number: u64, size: usize) -> (ChunkId, Blob) {
+    let mut bytes = vec![0; size];
+    blake3::Hasher::new().update(&number.to_le_bytes()).finalize_xof().fill(&mut bytes);
+    (ChunkId { project: ProjectId(1), hash: Hash::of_bytes(&bytes) }, bytes.into())
+}
+
+pub fn key(file: u64) -> Key {
+    Key::new(ProjectId::CATALOG, format!("runs/{file:08}.dat"))
+}
+
+/// The state with one more version of each of these files.
+pub fn saved(state: &State, files: impl IntoIterator<Item = u64>) -> State {
+    let mut changes = state.change();
+    for file in files {
+        let previous = changes.latest(&key(file)).unwrap();
+        let number = previous.as_ref().map_or(VersionNumber(1), |previous| previous.number.next());
+        let unique = Hash::of("version", &(file, number));
+        let version = Version {
+            number,
+            author: PublicKey(unique.0),
+            request: RequestId(Hash::of_bytes(&unique.0)),
+            time: Time(0),
+            content: Some(Content::of_chunk(&unique.0[1..])),
+            metadata: Metadata::new(),
+        };
+        changes.add_version(&key(file), previous.as_ref(), &version).unwrap();
+    }
+    changes.finish().unwrap()
+}

@@ -1,0 +1,225 @@
+//! The whole store, on the real file system.
+
+mod fixture;
+
+use std::fs;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use fixture::{RING, Server, chunk, key, saved};
+use keel_machine::{Disk, Part, Ticket, Write};
+use keel_proof::state::State;
+use keel_proof::{Blob, Height, Role};
+use keel_store::{Completion, Error};
+
+fn files_in(folder: &Path) -> Vec<PathBuf> {
+    let entries = fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path());
+    entries.flat_map(|path| if path.is_dir() { files_in(&path) } else { vec![path] }).collect()
+}
+
+fn bytes_in(folder: &Path) -> u64 {
+    files_in(folder).iter().map(|file| fs::metadata(file).unwrap().len()).sum()
+}
+
+fn scribble(file: &Path, offset: u64) {
+    fs::File::options().write(true).open(file).unwrap().write_all_at(&[0x5a; 16], offset).unwrap();
+}
+
+fn record(text: &str) -> Blob {
+    text.as_bytes().to_vec().into()
+}
+
+/// A stopped primary with ten chunks of 1000 bytes, one record, and a checkpoint of 500 files.
+fn used_primary() -> Server {
+    let server = Server::new(Role::Primary);
+    let running = server.start();
+    (0..10)
+        .map(|n| chunk(n, 1000))
+        .for_each(|(id, bytes)| running.store.write(Part::Ring, Write::Chunk(id, bytes)));
+    running.store.write(Part::Ring, Write::Record(record("vote")));
+    running.sync(Part::Ring);
+    running.checkpoint(server.certify(5, &saved(&State::empty(running.store.nodes(RING)), 0..500)));
+    server
+}
+
+#[test]
+fn a_founded_folder_yields_its_record_and_is_not_founded_twice() {
+    let server = Server::new(Role::Primary);
+    keel_store::found(server.folder.path(), record("key")).unwrap();
+    assert!(matches!(keel_store::found(server.folder.path(), record("other")), Err(Error::Founded(_))));
+    assert_eq!(server.start().recovered.records, [record("key")]);
+}
+
+#[test]
+fn two_servers_cannot_share_a_folder() {
+    let server = Server::new(Role::Secondary);
+    let first = server.start();
+    assert!(matches!(server.try_start(), Err(Error::Locked(_))));
+    drop(first);
+    server.start();
+}
+
+#[test]
+fn chunks_are_readable_at_once_written_once_and_survive_a_restart() {
+    let server = Server::new(Role::Primary);
+    let chunks = || (0..9000).map(|number| chunk(number, 1000));
+    for _ in 0..2 {
+        let running = server.start();
+        for ((id, bytes), part) in chunks().zip([Part::Ring, Part::Depot].into_iter().cycle()) {
+            running.store.write(part, Write::Chunk(id, bytes.clone()));
+            assert!(running.store.keeps(&id));
+            assert_eq!(running.store.chunk(&id), Some(bytes));
+        }
+        running.sync(Part::Ring);
+        running.sync(Part::Depot);
+    }
+    assert!(bytes_in(&server.path("packs")) < 9000 * 1100);
+    let running = server.start();
+    assert!(chunks().all(|(id, bytes)| running.store.keeps(&id) && running.store.chunk(&id) == Some(bytes)));
+}
+
+#[test]
+fn a_damaged_chunk_is_forgotten_and_can_be_written_again() {
+    let server = used_primary();
+    drop(server.start());
+    scribble(&files_in(&server.path("packs"))[0], 500);
+    let (running, (id, bytes)) = (server.start(), chunk(0, 1000));
+    assert_eq!(running.store.chunk(&id), None);
+    assert!(!running.store.keeps(&id));
+    running.store.write(Part::Depot, Write::Chunk(id, bytes.clone()));
+    drop(running);
+    assert_eq!(server.start().store.chunk(&id), Some(bytes));
+}
+
+#[test]
+fn a_rotten_copy_does_not_stand_in_for_a_new_write() {
+    let server = used_primary();
+    drop(server.start());
+    scribble(&files_in(&server.path("packs"))[0], 500);
+    let (id, bytes) = chunk(0, 1000);
+    server.start().store.write(Part::Ring, Write::Chunk(id, bytes.clone()));
+    assert_eq!(server.start().store.chunk(&id), Some(bytes));
+}
+
+#[test]
+fn a_lost_pack_is_not_claimed_to_be_kept() {
+    let server = used_primary();
+    drop(server.start());
+    fs::remove_dir_all(server.path("packs")).unwrap();
+    assert!(!server.start().store.keeps(&chunk(0, 1000).0));
+}
+
+#[test]
+fn a_ruined_index_is_rebuilt_from_the_packs_past_any_damage() {
+    let server = used_primary();
+    files_in(&server.path("index")).iter().for_each(|file| scribble(file, 0));
+    scribble(&files_in(&server.path("packs"))[0], 10);
+    let running = server.start();
+    assert!(running.recovered.snapshots.is_empty());
+    assert_eq!(running.recovered.records, [record("vote")]);
+    assert!((0..10).all(|number| running.store.keeps(&chunk(number, 1000).0) == (number > 0)));
+}
+
+#[test]
+fn damage_to_any_one_file_does_not_stop_a_start() {
+    let files = files_in(used_primary().folder.path()).len();
+    for (nth, offset) in (0..files).flat_map(|nth| [(nth, 0), (nth, 40)]) {
+        let server = used_primary();
+        let mut files = files_in(server.folder.path());
+        files.sort();
+        scribble(&files[nth], offset);
+        let running = server.start();
+        running.store.write(Part::Ring, Write::Record(record("next")));
+        running.sync(Part::Ring);
+        running.checkpoint(server.certify(6, &saved(&State::empty(running.store.nodes(RING)), 0..5)));
+    }
+}
+
+#[test]
+fn a_damaged_log_is_set_aside() {
+    let server = used_primary();
+    scribble(&files_in(&server.path("log"))[0], 4100);
+    assert_eq!(server.start().recovered.records, []);
+    assert_eq!(files_in(&server.path("log.damaged")).len(), 1);
+}
+
+#[test]
+fn a_checkpoint_comes_back_and_never_moves_down() {
+    let server = used_primary();
+    let running = server.start();
+    running.checkpoint(server.certify(4, &State::empty(running.store.nodes(RING))));
+    drop(running);
+    let running = server.start();
+    let [snapshot] = &running.recovered.snapshots[..] else { panic!("one ring was checkpointed") };
+    assert_eq!(snapshot.certificate.head.height, Height(5));
+    assert!((0..500).all(|file| snapshot.state.latest(&key(file)).unwrap().is_some()));
+}
+
+#[test]
+fn copied_nodes_are_readable_at_once_and_make_a_state() {
+    let server = Server::new(Role::Secondary);
+    let running = server.start();
+    let theirs = saved(&State::empty(running.store.nodes(RING)), 0..500);
+    let nodes = theirs.map().unflushed().iter().map(|node| (node.hash(), node.bytes().clone())).collect();
+    running.store.write(Part::Tree, Write::Nodes(RING, nodes));
+    let ours = State::stored(theirs.root(), running.store.nodes(RING));
+    assert!(ours.latest(&key(7)).unwrap().is_some());
+    running.checkpoint(server.certify(9, &ours));
+    drop((running, theirs, ours));
+    let running = server.start();
+    assert!((0..500).all(|file| running.recovered.snapshots[0].state.latest(&key(file)).unwrap().is_some()));
+}
+
+#[test]
+fn obsolete_nodes_go_after_their_grace_and_live_ones_never() {
+    for (grace, collected) in [(Duration::ZERO, true), (Duration::from_secs(3600), false)] {
+        let mut server = used_primary();
+        server.config.node_grace = grace;
+        let mut roots = Vec::new();
+        for height in 6..12 {
+            let running = server.start();
+            let state = saved(&running.recovered.snapshots[0].state, (0..500).step_by(height as usize * 9));
+            roots.push(state.root());
+            running.checkpoint(server.certify(height, &state));
+        }
+        let running = server.start();
+        let whole = |root| {
+            let state = State::stored(root, running.store.nodes(RING));
+            (0..500).all(|file| state.latest(&key(file)).is_ok())
+        };
+        assert_eq!(whole(roots[0]), !collected);
+        assert!(roots[3..].iter().copied().all(whole));
+    }
+}
+
+#[test]
+fn the_cache_is_bounded_and_keeps_what_is_read() {
+    let mut server = Server::new(Role::Secondary);
+    (server.config.cache_bytes, server.config.memory_bytes) = (2 << 20, 16 << 10);
+    let running = server.start();
+    let favourite = chunk(0, 10_000);
+    for (id, bytes) in (0..1000).map(|number| chunk(number, 10_000)) {
+        running.store.write(Part::Tree, Write::Cache(id, bytes.clone()));
+        assert_eq!(running.store.chunk(&favourite.0).as_ref(), Some(&favourite.1));
+        assert!(!running.store.keeps(&id));
+        running.sync(Part::Tree);
+    }
+    assert_eq!(running.store.chunk(&chunk(1, 10_000).0), None);
+    assert!(running.store.chunk(&chunk(990, 10_000).0).is_some());
+    drop(running);
+    assert!(bytes_in(&server.path("cache")) <= 2 << 20);
+}
+
+#[test]
+fn a_full_disk_is_reported_and_confirms_nothing() {
+    let server = Server::new(Role::Primary);
+    let running = server.start();
+    std::os::unix::fs::symlink("/dev/full", server.path("log/0000000000")).unwrap();
+    running.store.write(Part::Ring, Write::Record(record("vote")));
+    running.store.sync(Part::Ring, Ticket(1));
+    assert!(matches!(running.completions.recv(), Ok(Completion::Failed(Error::Full(_)))));
+    running.store.sync(Part::Ring, Ticket(2));
+    drop(running.store);
+    assert!(running.completions.try_recv().is_err());
+}
