@@ -17,13 +17,14 @@ pub enum Error {
     Unavailable(Account),
     #[error("every answer failed verification: {0}")]
     Unverified(Account),
-    /// Certified, as the three below are.
     #[error("you may not read this project; ask an owner to share it with you")]
     Denied,
     #[error("refused: {0}")]
     Refused(Refusal),
     #[error("conflict: the latest version is {latest}{}", if *live { "" } else { ", and the file is absent" })]
     Conflict { latest: VersionNumber, live: bool },
+    #[error("there is another project named {0:?} already")]
+    NameTaken(String),
     #[error("{0}")]
     NotFound(String),
     #[error("no known ring holds this project")]
@@ -87,7 +88,7 @@ impl Error {
         match self {
             Self::Invalid(_) | Self::Refused(Refusal::Invalid) => Class::Usage,
             Self::NotFound(_) | Self::NoRing | Self::Refused(Refusal::NoProject) => Class::NotFound,
-            Self::Conflict { .. } | Self::Refused(Refusal::Outdated) => Class::Conflict,
+            Self::Conflict { .. } | Self::NameTaken(_) | Self::Refused(Refusal::Outdated) => Class::Conflict,
             Self::Unknown { .. } | Self::Expired | Self::Unavailable(_) => Class::Unavailable,
             Self::Denied | Self::Refused(Refusal::Denied | Refusal::Quota) => Class::Denied,
             Self::Unverified(_) => Class::Unverified,

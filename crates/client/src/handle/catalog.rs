@@ -143,7 +143,7 @@ impl User {
     }
 
     /// Claims the name in the catalog, and then founds the project in its ring. If it was cut short
-    /// between the two, calling it again finishes the job. A name that is taken is a conflict.
+    /// between the two, calling it again finishes the job.
     pub async fn create_project(&self, name: &str, home: SiteId, faults: u8) -> Result<Project, Error> {
         let rings = self.client.directory().rings_for(home, faults);
         let pick = usize::from(Hash::of_bytes(name.as_bytes()).0[0]).checked_rem(rings.len());
@@ -161,12 +161,12 @@ impl User {
         let found = self.stat(&key, Pick::Latest, ANY_AGE).await?;
         self.client.learn(Records::of(&found.value));
         let project = self.client.project(name).await?;
-        let import = self.prepare(Key::new(project.id, ""), Op::Import(Box::new(self.fact(key, found))))?;
-        match self.submit(&import).await?.saved() {
-            Ok(_) if project.owner == self.key() => Ok(project),
-            Err(error) if claim.saved().is_ok() => Err(error),
-            _ => claim.saved().map(|_| project),
+        if (project.owner, project.home, project.faults) != (self.key(), home, faults) {
+            return Err(Error::NameTaken(project.name));
         }
+        let import = self.prepare(Key::new(project.id, ""), Op::Import(Box::new(self.fact(key, found))))?;
+        self.submit(&import).await?.saved()?;
+        Ok(project)
     }
 
     fn fact(&self, key: Key, found: Certified<Option<Version>>) -> Fact {

@@ -1,0 +1,250 @@
+use std::sync::Arc;
+use std::time::Duration;
+
+use keel_client::core::{Done, Operation};
+use keel_client::{Class, Error, Recency};
+use keel_proof::content::Slice;
+use keel_proof::*;
+use keel_wire::Message;
+use keel_wire::reply::{Declined, Reply};
+use keel_wire::tree::{Read, Span, ToTree};
+
+use crate::ring::{HOME, Moment, Ring, START, owner, secret};
+use crate::stage::Stage;
+
+const PLAIN: Recency = Recency::Within(Duration::from_secs(5));
+
+/// A ring in which "a" was saved as "one" and then as "two", and its owner at the home site.
+fn two_versions() -> (Ring, Moment, Moment, Stage) {
+    let mut ring = Ring::new();
+    let (one, two) = (ring.save("a", b"one"), ring.save("a", b"two"));
+    let stage = Stage::new(&ring, HOME, owner());
+    (ring, one, two, stage)
+}
+
+fn honest(moment: &Moment, read: &Read, bytes: &[u8]) -> Reply {
+    let slice = Some(Slice::cut(&bytes.to_vec().into(), 0..u64::MAX));
+    Reply::Answer {
+        answer: moment.answer(&read.query),
+        freshness: read.nonce.map(|nonce| moment.freshness(nonce)),
+        slice,
+    }
+}
+
+fn denial(moment: &Moment, ring: &Ring, read: &Read) -> Reply {
+    let answer = moment.answer(&Query::Right(ring.project, read.pass.user));
+    Reply::Denied { answer, freshness: read.nonce.map(|nonce| moment.freshness(nonce)) }
+}
+
+impl Stage {
+    fn read(&mut self, ring: &Ring, recency: Recency) -> (ServerId, Read) {
+        let span = Some(Span { start: 0, end: u64::MAX });
+        self.start(Operation::Read { query: Query::Latest(ring.key("a")), span, recency });
+        self.asked()
+    }
+
+    /// The one read that was sent since the last call.
+    fn asked(&mut self) -> (ServerId, Read) {
+        match self.sent().as_slice() {
+            [(server, Message::Tree(ToTree::Read(read)))] => (*server, (**read).clone()),
+            other => panic!("expected one read, not {other:?}"),
+        }
+    }
+
+    fn read_from(&mut self, moment: &Moment, ring: &Ring, bytes: &[u8]) -> ServerId {
+        let (server, read) = self.read(ring, PLAIN);
+        self.reply(server, honest(moment, &read, bytes));
+        assert_eq!(self.bytes(), bytes);
+        server
+    }
+
+    fn bytes(&mut self) -> Vec<u8> {
+        match self.result() {
+            Some(Ok(Done::Read(reading))) => reading.value.bytes.unwrap().to_vec(),
+            other => panic!("expected bytes, not {other:?}"),
+        }
+    }
+
+    /// The reply must end nothing, mark its sender, and send the read on to another server.
+    fn catches(&mut self, server: ServerId, reply: Reply) -> (ServerId, Read) {
+        self.reply(server, reply);
+        assert!(self.result().is_none());
+        assert!(self.liars().contains(&server));
+        self.asked()
+    }
+}
+
+#[test]
+fn a_read_goes_to_the_sites_follower_and_tells_its_age() {
+    let (ring, _, two, mut stage) = two_versions();
+    stage.pass(Duration::from_secs(2));
+    let (server, read) = stage.read(&ring, PLAIN);
+    assert_eq!([server], Placement::of(&ring.directory, HOME).followers(read.ring));
+    stage.reply(server, honest(&two, &read, b"two"));
+    let Some(Ok(Done::Read(reading))) = stage.result() else { panic!("no answer") };
+    assert_eq!((reading.age, &*reading.certificate), (Duration::from_secs(2), &two.certificate));
+    assert_eq!(stage.core.deadline(), None);
+}
+
+#[test]
+fn every_forgery_is_caught_and_its_sender_shunned() {
+    type Forgery = fn(&mut Answer, &mut Option<Slice>, Answer);
+    let forgeries: [Forgery; 6] = [
+        |_, slice, _| *slice = Some(Slice(b"owt".to_vec().into())),
+        |answer, _, _| answer.proof = Proof::default(),
+        |answer, _, old| answer.proof = old.proof,
+        |answer, _, _| drop(Arc::make_mut(&mut answer.certificate.0).votes.pop()),
+        |answer, _, _| Arc::make_mut(&mut answer.certificate.0).head.epoch = Epoch(7),
+        |answer, _, old| {
+            Arc::make_mut(&mut answer.certificate.0).head.root = old.certificate.head.root;
+            answer.proof = old.proof;
+        },
+    ];
+    for forge in forgeries {
+        let (ring, one, two, mut stage) = two_versions();
+        let (liar, read) = stage.read(&ring, PLAIN);
+        let Reply::Answer { mut answer, mut slice, .. } = honest(&two, &read, b"two") else { unreachable!() };
+        forge(&mut answer, &mut slice, one.answer(&read.query));
+        let (next, read) = stage.catches(liar, Reply::Answer { answer, freshness: None, slice });
+        stage.reply(next, honest(&two, &read, b"two"));
+        assert_eq!(stage.bytes(), b"two");
+        assert_ne!(stage.read(&ring, PLAIN).0, liar);
+    }
+}
+
+#[test]
+fn a_read_never_goes_backward() {
+    let (ring, one, two, mut stage) = two_versions();
+    stage.read_from(&two, &ring, b"two");
+    let (server, read) = stage.read(&ring, PLAIN);
+    assert_eq!(read.floor, two.certificate.head.height);
+    stage.catches(server, honest(&one, &read, b"one"));
+}
+
+#[test]
+fn a_head_older_than_the_reader_allows_is_refused() {
+    let (ring, _, two, mut stage) = two_versions();
+    stage.pass(Duration::from_secs(6));
+    let (server, read) = stage.read(&ring, PLAIN);
+    stage.catches(server, honest(&two, &read, b"two"));
+}
+
+#[test]
+fn a_fresh_read_needs_attestations_of_its_own_nonce_that_its_head_reaches() {
+    let (ring, one, two, mut stage) = two_versions();
+    let earlier_nonce = stage.read(&ring, Recency::Fresh).1.nonce.unwrap();
+    let (mut server, read) = stage.read(&ring, Recency::Fresh);
+    for freshness in [None, Some(one.freshness(earlier_nonce)), Some(two.freshness(read.nonce.unwrap()))] {
+        let slice = Some(Slice(b"one".to_vec().into()));
+        server = stage.catches(server, Reply::Answer { answer: one.answer(&read.query), freshness, slice }).0;
+    }
+    stage.reply(server, honest(&two, &read, b"two"));
+    assert_eq!(stage.bytes(), b"two");
+}
+
+#[test]
+fn retired_members_cannot_answer_once_the_handover_is_known() {
+    let (mut ring, _, _, mut stage) = two_versions();
+    let mut thieves = ring.fork();
+    stage.read_from(&ring.hand_over(), &ring, b"two");
+    let forged = (0..5).map(|_| thieves.save("a", b"bad")).last().unwrap();
+    for recency in [Recency::Fresh, PLAIN] {
+        // Another user of the same client has no floor, and is protected all the same.
+        stage.session = Stage::new(&ring, HOME, owner()).session;
+        let (server, read) = stage.read(&ring, recency);
+        assert_eq!(read.epoch, Epoch(1));
+        stage.reply(server, honest(&forged, &read, b"bad"));
+        assert!(stage.result().is_none());
+    }
+}
+
+#[test]
+fn a_denial_needs_its_proof_and_for_a_fresh_read_its_freshness() {
+    let (mut ring, _, before, mut stage) = two_versions();
+    let (server, read) = stage.read(&ring, PLAIN);
+    stage.catches(server, denial(&before, &ring, &read));
+
+    let guest = secret("user", 1);
+    let mut stage = Stage::new(&ring, HOME, guest.clone());
+    let (server, read) = stage.read(&ring, Recency::Fresh);
+    stage.reply(server, denial(&before, &ring, &read));
+    assert!(matches!(stage.result(), Some(Err(Error::Denied))));
+
+    let replay = denial(&before, &ring, &read);
+    ring.apply(&owner(), "", Op::Share { grants: vec![(guest.public(), Some(Right::Read))] });
+    let (server, _) = stage.read(&ring, Recency::Fresh);
+    stage.catches(server, replay);
+}
+
+#[test]
+fn a_silent_server_is_hedged_then_avoided_then_probed() {
+    let (ring, _, two, mut stage) = two_versions();
+    let silent = stage.read(&ring, PLAIN).0;
+    let mut hedged = 0;
+    while stage.read(&ring, PLAIN).0 == silent {
+        stage.wait();
+        let (next, read) = stage.asked();
+        stage.reply(next, honest(&two, &read, b"two"));
+        assert_eq!(stage.bytes(), b"two");
+        hedged += 1;
+        assert!(hedged < 10, "it is never avoided");
+    }
+    assert_ne!(stage.read_from(&two, &ring, b"two"), silent);
+    stage.pass(Duration::from_secs(1));
+    assert_eq!(stage.read_from(&two, &ring, b"two"), silent);
+    assert_eq!(stage.read_from(&two, &ring, b"two"), silent);
+    assert_eq!(stage.liars(), []);
+}
+
+#[test]
+fn a_broken_link_is_left_at_once_and_a_late_answer_still_counts() {
+    let (ring, _, two, mut stage) = two_versions();
+    let (first, _) = stage.read(&ring, PLAIN);
+    stage.link(first, false);
+    let (second, read) = stage.asked();
+    stage.wait();
+    stage.reply(second, honest(&two, &read, b"two"));
+    assert_eq!(stage.bytes(), b"two");
+    assert_eq!(stage.read(&ring, PLAIN).0, second);
+}
+
+#[test]
+fn a_site_of_liars_is_read_around_and_a_world_of_liars_fails_verification() {
+    let (ring, _, two, mut stage) = two_versions();
+    let (mut server, read) = stage.read(&ring, PLAIN);
+    while ring.directory.servers[&server].site == HOME {
+        server = stage.catches(server, honest(&two, &read, b"bad")).0;
+    }
+    assert_eq!(ring.directory.servers[&server].site, SiteId(1));
+    assert_eq!(stage.wait_for_the_end().class(), Class::Unverified);
+}
+
+#[test]
+fn a_failed_read_says_who_did_what() {
+    let (ring, _, _, mut stage) = two_versions();
+    stage.link(ServerId(0), false);
+    let (server, _) = stage.read(&ring, PLAIN);
+    stage.reply(server, Reply::Declined(Declined::Behind(Some(START - Duration::from_secs(9)))));
+    let error = stage.wait_for_the_end();
+    assert_eq!(error.class(), Class::Unavailable);
+    for words in ["server0 at site0 is unreachable", "at site0 holds only what is 9.0 s old", "timed out"] {
+        assert!(error.to_string().contains(words), "{error}");
+    }
+}
+
+#[test]
+fn a_recall_proves_never_only_between_expiry_and_pruning() {
+    let (mut ring, _, _, mut stage) = two_versions();
+    let request = RequestKey { expires: START + Duration::from_secs(60), id: RequestId::default() };
+    for (seconds, never) in [(60, false), (61, true), (400, false)] {
+        let moment = ring.certify(START + Duration::from_secs(seconds), None);
+        stage.start(Operation::Recall { key: ring.key("a"), request });
+        let (server, read) = stage.asked();
+        stage.reply(server, honest(&moment, &read, b""));
+        match stage.result() {
+            Some(Err(Error::Expired)) => assert!(never),
+            Some(Err(Error::Unknown { .. })) => assert!(!never),
+            other => panic!("{other:?}"),
+        }
+    }
+}

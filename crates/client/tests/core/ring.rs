@@ -1,0 +1,173 @@
+//! One ring's history, with every key that could sign for it.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use keel_proof::map::MemoryNodes;
+use keel_proof::state::{Note, State};
+use keel_proof::*;
+use keel_rules::{Executed, Rules};
+
+pub const START: Time = Time(1_800_000_000_000_000);
+pub const HOME: SiteId = SiteId(0);
+/// The ring is at sites 0 to 3.
+pub const FAR: SiteId = SiteId(5);
+
+pub struct Ring {
+    pub directory: Arc<Directory>,
+    pub lineage: Lineage,
+    pub project: ProjectId,
+    pub view: View,
+    last: Executed,
+}
+
+/// A certified head, and the state under it.
+#[derive(Clone)]
+pub struct Moment {
+    pub certificate: Certificate,
+    pub committee: Arc<Committee>,
+    successions: Vec<Succession>,
+    state: State,
+}
+
+pub fn secret(purpose: &str, id: u32) -> SecretKey {
+    SecretKey::from_seed(Hash::of(purpose, &id).0)
+}
+
+pub fn owner() -> SecretKey {
+    secret("user", 0)
+}
+
+/// Six sites on a line, 20 ms apart. Site n has the primary 10n, and the secondaries 10n+1 and 10n+2.
+pub fn founding() -> Founding {
+    let site = |id: u16| Site {
+        id: SiteId(id),
+        name: format!("site{id}"),
+        round_trips_ms: (id + 1..6).map(|other| (SiteId(other), 20 * (other - id))).collect(),
+    };
+    let server = |id: u32| Server {
+        id: ServerId(id),
+        name: format!("server{id}"),
+        site: SiteId((id / 10) as u16),
+        role: if id.is_multiple_of(10) { Role::Primary } else { Role::Secondary },
+        address: String::new(),
+        identity: secret("identity", id).public(),
+    };
+    let ids = || (0..60).filter(|id| id % 10 < 3);
+    let layout = Layout {
+        name: "test".into(),
+        time: START,
+        administrators: Administrators { keys: [secret("admin", 0).public()].into(), threshold: 1 },
+        sites: (0..6).map(site).collect(),
+        servers: ids().map(server).collect(),
+        voting: ids().map(|id| (ServerId(id), secret("voting", id).public())).collect(),
+    };
+    layout.found().unwrap()
+}
+
+pub fn seal(committee: &Committee, server: ServerId, claim: Claim) -> Seal {
+    let member = committee.member(server).unwrap();
+    let keys = ["voting", "new voting"].map(|purpose| secret(purpose, server.0));
+    Seal::alone(keys.iter().find(|key| key.public() == member.voting).unwrap(), &committee.statement(claim))
+}
+
+impl Ring {
+    pub fn new() -> Self {
+        let directory = Arc::new(Directory::new(founding()).unwrap());
+        let id = directory.rings_for(HOME, 1)[0];
+        let lineage = directory.lineage(id).unwrap();
+        let project = ProjectId::new(id, "project", &owner().public(), 0);
+        let mut last = rules(&directory, &lineage).genesis(Arc::new(MemoryNodes::default()));
+        let mut state = last.state.change();
+        state.set_grant(project, &owner().public(), Some(Right::Own)).unwrap();
+        state.set_note(Note::Owners(project), &1u64).unwrap();
+        last.state = state.finish().unwrap();
+        Self { directory, lineage, project, view: View(0), last }
+    }
+
+    pub fn key(&self, path: &str) -> Key {
+        Key::new(self.project, path)
+    }
+
+    /// The members as they are now, who keep their keys whatever the ring does next.
+    pub fn fork(&self) -> Self {
+        Self {
+            directory: self.directory.clone(),
+            lineage: self.lineage.clone(),
+            last: self.last.clone(),
+            ..*self
+        }
+    }
+
+    pub fn certify(&mut self, time: Time, entry: Option<Entry>) -> Moment {
+        let committee = Arc::clone(self.lineage.committee());
+        let mut draft =
+            rules(&self.directory, &self.lineage).draft(&self.last.head, &self.last.state, self.view, time);
+        if let Some(entry) = entry {
+            draft.push(entry).unwrap();
+        }
+        self.last = draft.finish().unwrap().1;
+        let claim = Claim::Vote(Phase::Commit, self.last.head.ballot(self.view));
+        let votes: BTreeMap<_, _> =
+            committee.servers().take(3).map(|server| (server, seal(&committee, server, claim))).collect();
+        let (head, votes) = (self.last.head.clone(), votes.into_iter().collect());
+        let certificate =
+            Certificate(Arc::new(Quorum { phase: Phase::Commit, view: self.view, head, votes }));
+        if !self.last.successors.is_empty() {
+            let successors = self.last.successors.clone();
+            let handover = Succession::Handover { certificate: certificate.clone(), successors };
+            self.lineage.extend(&Verifier::default(), &[handover]).unwrap();
+        }
+        let successions = self.lineage.since(Epoch(0)).to_vec();
+        Moment { certificate, committee, successions, state: self.last.state.clone() }
+    }
+
+    pub fn apply(&mut self, author: &SecretKey, path: &str, op: Op) -> Moment {
+        let (cluster, nonce) = (self.directory.cluster, self.last.head.height.0);
+        let expires = START + limits::REQUEST_LIFETIME;
+        let request = Request { cluster, author: author.public(), expires, nonce, key: self.key(path), op };
+        self.certify(START, Some(Entry { signed: request.sign(author), receipts: Vec::new() }))
+    }
+
+    pub fn save(&mut self, path: &str, bytes: &[u8]) -> Moment {
+        self.apply(&owner(), path, save_op(bytes))
+    }
+
+    /// Ends the epoch, and certifies the first head of the next.
+    pub fn hand_over(&mut self) -> Moment {
+        let op = Op::Rekey { epoch: Epoch(0), voting: secret("new voting", 10).public() };
+        self.apply(&secret("identity", 10), "", op);
+        self.certify(START, None)
+    }
+}
+
+pub fn save_op(bytes: &[u8]) -> Op {
+    let content = content::Content::of_chunk(bytes);
+    Op::Save { condition: Condition::Always, content, metadata: Metadata::new() }
+}
+
+fn rules(directory: &Arc<Directory>, lineage: &Lineage) -> Rules {
+    Rules {
+        directory: directory.clone(),
+        committee: lineage.committee().clone(),
+        verifier: Verifier::default(),
+    }
+}
+
+impl Moment {
+    pub fn answer(&self, query: &Query) -> Answer {
+        let (_, proof) = self.state.prove(&self.committee.range, query).unwrap();
+        Answer { successions: self.successions.clone(), certificate: self.certificate.clone(), proof }
+    }
+
+    /// 2f+1 members' word that they stand at this head.
+    pub fn freshness(&self, nonce: Hash) -> Freshness {
+        let (nonce, mut paths) = merkle_paths(&[nonce]);
+        let position = self.certificate.position();
+        let attest = |(server, _): &(ServerId, Seal)| {
+            let seal = seal(&self.committee, *server, Claim::Fresh { nonce, position });
+            Attestation { server: *server, position, seal }
+        };
+        Freshness { path: paths.remove(0), attestations: self.certificate.votes.iter().map(attest).collect() }
+    }
+}
