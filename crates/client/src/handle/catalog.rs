@@ -148,9 +148,11 @@ impl User {
         let rings = self.client.directory().rings_for(home, faults);
         let pick = usize::from(Hash::of_bytes(name.as_bytes()).0[0]).checked_rem(rings.len());
         let none = Error::Invalid(Invalid::Malformed("no ring has that home and that number of faults"));
-        let id = ProjectId::new(rings[pick.ok_or(none)?], name, &self.key(), keel_net::now().0);
-        let record = Record::Project(Project { id, name: name.to_owned(), home, faults, owner: self.key() });
+        let wanted =
+            Project::new(rings[pick.ok_or(none)?], name, home, faults, self.key(), keel_net::now().0);
+        wanted.check().map_err(Error::Invalid)?;
 
+        let record = Record::Project(wanted);
         let key = record.key();
         let claim = self.prepare_save(&key, Bytes::new(), Condition::Absent, record.to_metadata()).await?;
         let claim = self.submit(&claim).await?;
