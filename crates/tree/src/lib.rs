@@ -1,21 +1,25 @@
-//! Holds certified state and serves it.
+//! Holds certified state and serves it: all of a secondary, and on a primary the root of each ring's tree.
+//!
+//! ```text
+//!  the ring, or a parent ──▶ chain ──▶ follow::feed ──▶ children
+//!       (follow::parent)     ▲   └───▶ serve ─────────▶ readers
+//!  a peer's state ──▶ copy ──┘
+//! ```
+//!
+//! - Nothing from another server is stored, served or passed on until it is verified.
+//! - A server answers reads of a ring only once it has caught up since it started.
+//! - All that a peer or a client can make it hold is bounded, and times out.
 
-use keel_machine::{Action, Context, Input, Instant, Machine, Now, Recovered};
+mod budget;
+mod chain;
+mod copy;
+mod follow;
+mod holder;
+mod holding;
+mod layout;
+mod place;
+mod pulls;
+mod serve;
+mod turn;
 
-pub struct Holder;
-
-impl Holder {
-    pub fn new(_context: Context, _recovered: &Recovered, _now: Now) -> Self {
-        Self
-    }
-}
-
-impl Machine for Holder {
-    fn handle(&mut self, _now: Now, _input: Input, _out: &mut Vec<Action>) {}
-
-    fn poll(&mut self, _now: Now, _out: &mut Vec<Action>) {}
-
-    fn deadline(&self) -> Option<Instant> {
-        None
-    }
-}
+pub use holder::Holder;

@@ -1,8 +1,11 @@
 //! Messages to the part of a server, primary or secondary, that holds certified state and serves it.
 
+use std::sync::Arc;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use keel_proof::content::ChunkId;
-use keel_proof::{Attestation, Epoch, Hash, Height, Pass, Query, RingId, Time};
+use keel_proof::{Attestation, Blob, Block, Certificate, Epoch, Hash, Height, Pass, Query, RingId};
+use keel_proof::{Succession, Time};
 
 use crate::{Lane, Tag};
 
@@ -23,6 +26,11 @@ pub enum ToTree {
         epoch: Epoch,
         nonce: Hash,
         attestation: Attestation,
+    },
+    /// From another server.
+    Holder {
+        ring: RingId,
+        message: ToHolder,
     },
 }
 
@@ -51,12 +59,70 @@ pub struct Span {
     pub end: u64,
 }
 
+/// Between two servers that hold one ring's state. Neither believes the other.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum ToHolder {
+    /// "Be my parent for a while longer." With `mend`, what was sent past `held` did not arrive.
+    Follow {
+        held: Option<Height>,
+        mend: bool,
+    },
+    Push(Push),
+    /// Asks for `Compared`, with the successions from this epoch on.
+    Compare(Epoch),
+    Compared(Tip),
+    /// Asks the receiver to keep its newest state for the sender to copy, and to answer `Pinned`.
+    Pin(Epoch),
+    Pinned(Tip),
+    /// Asks for nodes of the pinned state with this root.
+    FetchNodes {
+        root: Hash,
+        hashes: Vec<Hash>,
+    },
+    /// Empty if that state is no longer held.
+    Nodes {
+        root: Hash,
+        nodes: Vec<(Hash, Blob)>,
+    },
+    FetchChunks(Purpose, Vec<ChunkId>),
+    /// `None` for a chunk that the sender could not get.
+    Chunks(Purpose, Vec<(ChunkId, Option<Blob>)>),
+}
+
+/// Certified blocks, from a parent to its child.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Push {
+    /// Oldest first, ending in the tip's head. Empty if the child has them, or is too far behind.
+    pub blocks: Vec<Arc<Block>>,
+    /// With the successions among the blocks.
+    pub tip: Tip,
+    /// Whether the parent holds later blocks already.
+    pub more: bool,
+}
+
+/// A certified head, with what it takes to know its signers.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Tip {
+    pub successions: Vec<Succession>,
+    pub certificate: Certificate,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Purpose {
+    /// A reader is waiting.
+    Read,
+    /// A member is refilling its disk, which waits its turn.
+    Copy,
+}
+
 impl ToTree {
     pub fn lane(&self) -> Lane {
         match self {
             Self::Read(_) => Lane::Batches,
             Self::ReadChunk { .. } => Lane::Bulk,
             Self::Attested { .. } => Lane::Votes,
+            Self::Holder { message: ToHolder::Nodes { .. } | ToHolder::Chunks(..), .. } => Lane::Bulk,
+            Self::Holder { .. } => Lane::Batches,
         }
     }
 }

@@ -87,7 +87,8 @@ impl Node {
         self.bytes[0]
     }
 
-    pub(super) fn serial(&self) -> u64 {
+    /// A node of a later map was in an earlier one too, if its serial is at most that of the earlier root.
+    pub fn serial(&self) -> u64 {
         u64::from_le_bytes(*self.bytes[1..].first_chunk().expect("the header was checked"))
     }
 

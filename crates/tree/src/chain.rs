@@ -1,0 +1,181 @@
+//! A ring's newest certified state, and the recent blocks that led to it.
+//!
+//! A push is checked from its certificate backward before any of it is executed, so a liar costs a
+//! signature check and no more. Then every block is executed, and must end in the root that its head names.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use keel_machine::{Context, Instant, Snapshot};
+use keel_proof::{Block, Certificate, Epoch, Head, Height, Invalid, Lineage, Verified, Verifier};
+use keel_rules::{Error, Rules};
+use keel_wire::tree::{Push, Tip};
+
+/// Long enough to mend a lost message, or to bridge from a copied state to the present.
+const WINDOW: Duration = Duration::from_secs(15);
+const WINDOW_BYTES: usize = 32 << 20;
+
+/// A push grows to this, and then to the next certificate. Together they must fit in a frame.
+const PUSH_BYTES: usize = 512 << 10;
+const STRETCH_BYTES: usize = 6 << 20;
+
+pub struct Chain {
+    pub snapshot: Snapshot,
+    /// Oldest first, with no gap, ending in the snapshot's head.
+    window: VecDeque<Stretch>,
+    window_bytes: usize,
+}
+
+/// At least one block, and the certificate of the last.
+struct Stretch {
+    arrived: Instant,
+    bytes: usize,
+    blocks: Vec<Arc<Block>>,
+    certificate: Certificate,
+}
+
+/// What a verified push means to a chain.
+pub enum Pushed {
+    Stale,
+    /// It ends in the head that we hold.
+    Level,
+    /// Its blocks begin past our head.
+    Gap,
+    Advance(Snapshot, Vec<Arc<Block>>),
+}
+
+impl Chain {
+    pub fn new(snapshot: Snapshot) -> Self {
+        Self { snapshot, window: VecDeque::new(), window_bytes: 0 }
+    }
+
+    pub fn head(&self) -> &Head {
+        &self.snapshot.certificate.head
+    }
+
+    /// The newest head, for a peer that knows `epoch`.
+    pub fn tip(&self, epoch: Epoch) -> Tip {
+        let successions = self.snapshot.lineage.since(epoch).to_vec();
+        Tip { successions, certificate: (*self.snapshot.certificate).clone() }
+    }
+
+    /// `blocks` end in the snapshot's head. Unless they begin at ours, the window starts anew.
+    pub fn advance(&mut self, now: Instant, snapshot: Snapshot, blocks: Vec<Arc<Block>>) {
+        let bytes = blocks.iter().map(|block| borsh::object_length(block).unwrap_or(0)).sum();
+        let begins =
+            blocks.first().map_or(snapshot.certificate.head.height.next(), |first| first.head.height);
+        if begins != self.head().height.next() || bytes > STRETCH_BYTES {
+            self.forget_blocks();
+        }
+        if !blocks.is_empty() && bytes <= STRETCH_BYTES {
+            let certificate = (*snapshot.certificate).clone();
+            self.window.push_back(Stretch { arrived: now, bytes, blocks, certificate });
+            self.window_bytes += bytes;
+        }
+        while let Some(oldest) = self.window.front()
+            && (now.since(oldest.arrived) > WINDOW || self.window_bytes > WINDOW_BYTES)
+        {
+            self.window_bytes -= oldest.bytes;
+            self.window.pop_front();
+        }
+        self.snapshot = snapshot;
+    }
+
+    pub fn forget_blocks(&mut self) {
+        self.window.clear();
+        self.window_bytes = 0;
+    }
+
+    /// The next push for a child that holds this height, and about its size.
+    pub fn push_after(&self, held: Option<Height>) -> (Push, usize) {
+        let reaches =
+            |held: &Height| self.window.front().is_some_and(|s| s.blocks[0].head.height <= held.next());
+        let (mut blocks, mut bytes, mut certificate) = (Vec::new(), 0, &*self.snapshot.certificate);
+        if let Some(held) = held.filter(reaches) {
+            let first = self.window.partition_point(|stretch| stretch.certificate.head.height <= held);
+            for stretch in self.window.range(first..) {
+                blocks.extend(stretch.blocks.iter().filter(|block| block.head.height > held).cloned());
+                bytes += stretch.bytes;
+                if bytes >= PUSH_BYTES {
+                    certificate = &stretch.certificate;
+                    break;
+                }
+            }
+        }
+        let height = certificate.head.height;
+        let epoch = blocks.first().map_or(certificate.head.epoch, |first| first.head.epoch);
+        let successions = self.snapshot.lineage.since(epoch).iter();
+        let successions = successions.take_while(|next| next.last_head().height <= height).cloned().collect();
+        let tip = Tip { successions, certificate: certificate.clone() };
+        (Push { blocks, tip, more: height < self.head().height }, bytes)
+    }
+
+    pub fn check(&self, context: &Context, push: Push) -> Result<Pushed, Error> {
+        let (ours, theirs) = (&self.snapshot.certificate, &push.tip.certificate);
+        let height = ours.head.height;
+        if theirs.head.height < height {
+            return Ok(Pushed::Stale);
+        }
+        // A later view may certify a head again, and fresh reads then need that certificate.
+        if theirs.head.height == height && theirs.view <= ours.view {
+            return Ok(Pushed::Level);
+        }
+        let mut blocks = push.blocks;
+        blocks.retain(|block| block.head.height > height);
+        if theirs.head.height > height
+            && blocks.first().is_none_or(|first| first.head.height != height.next())
+        {
+            return Ok(Pushed::Gap);
+        }
+        let (lineage, certificate) = verify_tip(&context.verifier, &self.snapshot.lineage, push.tip)?;
+        check_links(self.head(), &blocks, &certificate.head)?;
+        let (mut parent, mut state) = (self.head(), self.snapshot.state.clone());
+        for block in &blocks {
+            let committee = Arc::clone(committee_of(&lineage, &block.head)?);
+            let rules =
+                Rules { directory: context.directory.clone(), committee, verifier: context.verifier.clone() };
+            state = rules.replay(parent, &state, block)?.state;
+            parent = &block.head;
+        }
+        Ok(Pushed::Advance(Snapshot { lineage, certificate, state }, blocks))
+    }
+}
+
+/// Verifies a tip, and gives the lineage that goes with it in a [`Snapshot`]. `known` must not be ahead of it.
+pub fn verify_tip(
+    verifier: &Verifier,
+    known: &Lineage,
+    tip: Tip,
+) -> Result<(Lineage, Verified<Certificate>), Invalid> {
+    let mut lineage = known.clone();
+    lineage.extend(verifier, &tip.successions)?;
+    let certificate =
+        verifier.certificate(committee_of(&lineage, &tip.certificate.head)?, tip.certificate)?;
+    let head = &certificate.head;
+    let expected = if head.handover.is_some() { head.epoch.next() } else { head.epoch };
+    match lineage.committee().epoch {
+        found if found == expected => Ok((lineage, certificate)),
+        found => Err(Invalid::Epoch { expected, found }),
+    }
+}
+
+fn committee_of<'a>(lineage: &'a Lineage, head: &Head) -> Result<&'a Arc<keel_proof::Committee>, Invalid> {
+    let unknown = Invalid::Epoch { expected: lineage.committee().epoch, found: head.epoch };
+    lineage.committee_at(head.epoch).ok_or(unknown)
+}
+
+fn check_links(ours: &Head, blocks: &[Arc<Block>], certified: &Head) -> Result<(), Invalid> {
+    let mut expected = certified.hash();
+    for block in blocks.iter().rev() {
+        if block.head.hash() != expected || block.batch.hash() != block.head.batch {
+            return Err(Invalid::Malformed("pushed blocks do not lead to their certificate"));
+        }
+        expected = block.head.parent;
+    }
+    if expected == ours.hash() {
+        Ok(())
+    } else {
+        Err(Invalid::Malformed("pushed blocks do not follow our head"))
+    }
+}

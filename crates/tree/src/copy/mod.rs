@@ -1,0 +1,214 @@
+//! Copies a certified state from a peer: for a secondary that is empty or too far behind, and with all its
+//! content for a member.
+//!
+//! A round asks the sources to pin their newest state, picks one, and fetches the nodes that we lack. A long
+//! round is followed by another, which fetches only what changed meanwhile, so that what we end with is recent
+//! enough to go on from by blocks. A source that is slow or lies is dropped, and what it gave is kept.
+
+mod descent;
+mod refill;
+mod supply;
+
+use std::time::Duration;
+
+use keel_machine::{Instant, Snapshot, Ticket};
+use keel_proof::content::ChunkId;
+use keel_proof::state::State;
+use keel_proof::{Blob, Hash, Height, Invalid, Lineage, ServerId};
+use keel_wire::tree::{Tip, ToHolder};
+
+use crate::chain::verify_tip;
+use crate::follow::Offence;
+use crate::turn::Turn;
+use descent::Descent;
+use refill::Refill;
+
+pub use supply::Supply;
+
+/// How long to wait for offers, unless one is recent or all have come.
+const OFFERS: Duration = Duration::from_millis(1500);
+const RECENT: Duration = Duration::from_secs(2);
+/// A round that takes longer is followed by another, up to this many.
+const LONG_ROUND: Duration = Duration::from_secs(2);
+const ROUNDS: u32 = 6;
+
+pub struct Transfer {
+    /// Those that have not failed us.
+    sources: Vec<ServerId>,
+    lineage: Lineage,
+    /// No lower state is taken.
+    floor: Height,
+    /// The root's serial in a state whose stored nodes each vouch for all below them, content included.
+    base: Option<u64>,
+    /// A member's content.
+    refill: Option<Refill>,
+    rounds: u32,
+    round_began: Instant,
+    stage: Stage,
+}
+
+enum Stage {
+    Choosing { silent: Vec<ServerId>, best: Option<(ServerId, Snapshot)> },
+    Fetching(Snapshot, Descent),
+    Storing(Snapshot, Ticket),
+    Failed(Offence),
+}
+
+impl Transfer {
+    /// `held` is the state that we have. If it is `damaged`, none of it is taken on trust.
+    pub fn new(
+        turn: &mut Turn,
+        sources: Vec<ServerId>,
+        lineage: Lineage,
+        held: Option<&Snapshot>,
+        damaged: bool,
+    ) -> Self {
+        let base = held.filter(|_| !damaged).and_then(|held| root_serial(&held.state));
+        let floor = held.map_or(Height(0), |held| held.certificate.head.height);
+        let stage = ask_for_offers(turn, &sources, &lineage);
+        turn.rare("copied a state");
+        Self { sources, lineage, floor, base, refill: None, rounds: 0, round_began: turn.now.instant, stage }
+    }
+
+    pub fn with_content(self) -> Self {
+        Self { refill: Some(Refill::new()), ..self }
+    }
+
+    /// What the last source did, if none is left.
+    pub fn failure(&self) -> Option<Offence> {
+        if let Stage::Failed(offence) = self.stage { Some(offence) } else { None }
+    }
+
+    /// The copy, if this ticket makes it durable.
+    pub fn stored(&self, done: Ticket) -> Option<Snapshot> {
+        match &self.stage {
+            Stage::Storing(snapshot, ticket) if *ticket <= done => Some(snapshot.clone()),
+            _ => None,
+        }
+    }
+
+    fn begin_round(&mut self, turn: &mut Turn) {
+        self.round_began = turn.now.instant;
+        self.stage = ask_for_offers(turn, &self.sources, &self.lineage);
+    }
+
+    fn drop_source(&mut self, turn: &mut Turn, source: ServerId, offence: Offence) {
+        turn.rare("dropped the source of a copy");
+        self.sources.retain(|other| *other != source);
+        if self.sources.is_empty() {
+            self.stage = Stage::Failed(offence);
+        } else if matches!(self.stage, Stage::Fetching(..)) {
+            self.begin_round(turn);
+        }
+    }
+
+    pub fn on_pinned(&mut self, turn: &mut Turn, from: ServerId, tip: Tip) {
+        let Stage::Choosing { silent, best } = &mut self.stage else { return };
+        let Some(at) = silent.iter().position(|source| *source == from) else { return };
+        silent.swap_remove(at);
+        let head = &tip.certificate.head;
+        let lowest = best.as_ref().map_or(self.floor, |(_, best)| best.certificate.head.height.next());
+        // An offer from an epoch that we know to have ended is old, not forged.
+        let reaches = if head.handover.is_some() { head.epoch.next() } else { head.epoch };
+        if head.height < lowest || reaches < self.lineage.committee().epoch {
+            return;
+        }
+        let context = &turn.place.context;
+        match verify_tip(&context.verifier, &self.lineage, tip) {
+            Ok((lineage, certificate)) => {
+                let state = State::stored(certificate.head.root, context.disk.nodes(turn.ring));
+                *best = Some((from, Snapshot { lineage, certificate, state }));
+            }
+            Err(why) => self.catch(turn, from, why),
+        }
+    }
+
+    fn catch(&mut self, turn: &mut Turn, liar: ServerId, why: Invalid) {
+        turn.blame(liar, why);
+        self.drop_source(turn, liar, Offence::Lied);
+    }
+
+    pub fn on_nodes(&mut self, turn: &mut Turn, from: ServerId, root: Hash, nodes: Vec<(Hash, Blob)>) {
+        let Stage::Fetching(snapshot, descent) = &mut self.stage else { return };
+        if from != descent.source || root != snapshot.certificate.head.root {
+            return;
+        }
+        if nodes.is_empty() {
+            self.drop_source(turn, from, Offence::Slow);
+        } else if let Err(why) = descent.receive(nodes, self.refill.as_mut()) {
+            self.catch(turn, from, why);
+        }
+    }
+
+    pub fn on_chunk(&mut self, turn: &mut Turn, from: ServerId, chunk: ChunkId, bytes: Option<Blob>) {
+        if let Some(refill) = &mut self.refill {
+            refill.receive(turn, from, chunk, bytes);
+        }
+    }
+
+    pub fn deadline(&self) -> Option<Instant> {
+        let stage = match &self.stage {
+            Stage::Choosing { .. } => Some(self.round_began + OFFERS),
+            Stage::Fetching(_, descent) => descent.deadline(self.refill.as_ref()),
+            Stage::Storing(..) | Stage::Failed(_) => None,
+        };
+        stage.into_iter().chain(self.refill.as_ref().and_then(Refill::deadline)).min()
+    }
+
+    pub fn poll(&mut self, turn: &mut Turn) {
+        self.choose(turn);
+        if let Stage::Fetching(_, descent) = &mut self.stage {
+            descent.poll(turn, self.refill.as_mut());
+            if descent.is_late(turn) {
+                let source = descent.source;
+                self.drop_source(turn, source, Offence::Slow);
+            }
+        }
+        if let Some(refill) = &mut self.refill {
+            refill.poll(turn, self.lineage.committee());
+        }
+        self.end_round(turn);
+    }
+
+    /// The nearest source answers first, and is taken unless its state is old.
+    fn choose(&mut self, turn: &mut Turn) {
+        let Stage::Choosing { silent, best } = &mut self.stage else { return };
+        let recent =
+            best.as_ref().is_some_and(|(_, best)| turn.now.time.since(best.certificate.head.time) < RECENT);
+        if !recent && !silent.is_empty() && !turn.passed(self.round_began + OFFERS) {
+            return;
+        }
+        self.stage = match best.take() {
+            Some((source, snapshot)) => {
+                let head = &snapshot.certificate.head;
+                (self.floor, self.lineage) = (head.height, snapshot.lineage.clone());
+                let descent = Descent::new(source, head.root, self.base);
+                Stage::Fetching(snapshot, descent)
+            }
+            None => Stage::Failed(Offence::Slow),
+        };
+    }
+
+    fn end_round(&mut self, turn: &mut Turn) {
+        let Stage::Fetching(snapshot, descent) = &self.stage else { return };
+        let Some(serial) = descent.finished().filter(|_| self.refill.as_ref().is_none_or(Refill::is_done))
+        else {
+            return;
+        };
+        (self.base, self.rounds) = (Some(serial), self.rounds + 1);
+        if self.rounds < ROUNDS && turn.passed(self.round_began + LONG_ROUND) {
+            self.begin_round(turn);
+        } else {
+            self.stage = Stage::Storing(snapshot.clone(), turn.checkpoint(snapshot.clone()));
+        }
+    }
+}
+
+fn ask_for_offers(turn: &mut Turn, sources: &[ServerId], lineage: &Lineage) -> Stage {
+    turn.broadcast(sources.to_vec(), ToHolder::Pin(lineage.committee().epoch));
+    Stage::Choosing { silent: sources.to_vec(), best: None }
+}
+
+fn root_serial(state: &State) -> Option<u64> {
+    state.map().pin().node(&state.root()).ok().map(|root| root.serial())
+}

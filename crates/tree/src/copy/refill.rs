@@ -1,0 +1,136 @@
+//! Fetches the content that a copied state refers to, from any of the other members, to keep for good.
+
+use std::collections::VecDeque;
+
+use keel_machine::{Action, Event, Instant, Part, Write};
+use keel_proof::content::{ChunkId, Content, Need, Walk};
+use keel_proof::{Blob, Committee, ProjectId, ServerId};
+use keel_wire::tree::Purpose;
+
+use crate::pulls::{Failure, Pulls};
+use crate::turn::Turn;
+
+/// In flight at once.
+const WINDOW_BYTES: u64 = 4 << 20;
+const WINDOW_CHUNKS: usize = 1024;
+/// Beyond this the descent waits for us.
+const QUEUE: usize = 8192;
+/// Chunks looked up on our disk in one poll.
+const STEPS: usize = 256;
+/// A guess: an index does not say how large its child indexes are.
+const INDEX_BYTES: u64 = 16 << 10;
+
+pub struct Refill {
+    queue: VecDeque<(ProjectId, Walk)>,
+    pulls: Pulls<Wanted>,
+    bytes_in_flight: u64,
+}
+
+struct Wanted {
+    bytes: u64,
+    /// For an index: the walk that it holds up.
+    parked: Option<Box<Walk>>,
+}
+
+impl Refill {
+    pub fn new() -> Self {
+        Self { queue: VecDeque::new(), pulls: Pulls::new(Purpose::Copy), bytes_in_flight: 0 }
+    }
+
+    pub fn add(&mut self, contents: Vec<(ProjectId, Content)>) {
+        let filled = contents.into_iter().filter(|(_, content)| content.size > 0);
+        self.queue
+            .extend(filled.filter_map(|(project, content)| Some((project, Walk::distinct(content).ok()?))));
+    }
+
+    pub fn has_room(&self) -> bool {
+        self.queue.len() < QUEUE
+    }
+
+    pub fn is_done(&self) -> bool {
+        self.queue.is_empty() && self.pulls.waiting() == 0
+    }
+
+    fn can_go_on(&self) -> bool {
+        !self.queue.is_empty() && self.bytes_in_flight < WINDOW_BYTES && self.pulls.waiting() < WINDOW_CHUNKS
+    }
+
+    pub fn deadline(&self) -> Option<Instant> {
+        if self.can_go_on() { Some(Instant::default()) } else { self.pulls.deadline() }
+    }
+
+    pub fn receive(&mut self, turn: &mut Turn, from: ServerId, chunk: ChunkId, bytes: Option<Blob>) {
+        let Some((bytes, waiters)) = self.pulls.receive(turn, from, chunk, bytes) else { return };
+        for wanted in waiters {
+            self.bytes_in_flight -= wanted.bytes;
+            if let Some(walk) = wanted.parked {
+                self.open(chunk.project, *walk, &bytes);
+            }
+        }
+        turn.out.push(Action::Write(Write::Chunk(chunk, bytes)));
+    }
+
+    /// A malformed index is its author's fault, and leads to nothing that anyone could read.
+    fn open(&mut self, project: ProjectId, mut walk: Walk, index: &[u8]) {
+        if walk.open(index).is_ok() {
+            self.queue.push_front((project, walk));
+        }
+    }
+
+    pub fn poll(&mut self, turn: &mut Turn, committee: &Committee) {
+        for _ in 0..STEPS {
+            if !self.can_go_on() {
+                break;
+            }
+            self.step(turn);
+        }
+        let place = turn.place;
+        for failure in self.pulls.poll(turn, || place.members(committee)) {
+            self.on_failure(turn, failure);
+        }
+    }
+
+    fn step(&mut self, turn: &Turn) {
+        let Some((project, mut walk)) = self.queue.pop_front() else { return };
+        let disk = &turn.place.context.disk;
+        match walk.need() {
+            None => {}
+            Some(Need::Data(piece)) => {
+                self.queue.push_front((project, walk));
+                let chunk = ChunkId { project, hash: piece.hash };
+                if !disk.keeps(&chunk) {
+                    self.want(turn, chunk, Wanted { bytes: piece.size, parked: None });
+                }
+            }
+            Some(Need::Index(hash)) => {
+                let chunk = ChunkId { project, hash };
+                match disk.chunk(&chunk).filter(|_| disk.keeps(&chunk)) {
+                    Some(index) => self.open(project, walk, &index),
+                    None => {
+                        self.want(turn, chunk, Wanted { bytes: INDEX_BYTES, parked: Some(Box::new(walk)) })
+                    }
+                }
+            }
+        }
+    }
+
+    fn want(&mut self, turn: &Turn, chunk: ChunkId, wanted: Wanted) {
+        self.bytes_in_flight += wanted.bytes;
+        self.pulls.want(turn.now.instant, chunk, wanted);
+    }
+
+    /// We keep asking while any member is silent. If all deny having a chunk, staying out of the ring would
+    /// not bring it back: the depot takes over the search.
+    fn on_failure(&mut self, turn: &mut Turn, Failure { chunk, waiters, denied }: Failure<Wanted>) {
+        if denied {
+            turn.rare("no member has a chunk");
+            turn.out.push(Action::Tell(Part::Depot, Event::Lacking(turn.ring, chunk)));
+        }
+        for wanted in waiters {
+            self.bytes_in_flight -= wanted.bytes;
+            if !denied {
+                self.want(turn, chunk, wanted);
+            }
+        }
+    }
+}

@@ -1,0 +1,144 @@
+//! The source's side of a copy: keeps a state still for each copier, and serves them in turn, within the
+//! [budget](crate::budget).
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use keel_machine::Instant;
+use keel_proof::content::ChunkId;
+use keel_proof::map::NodeSource;
+use keel_proof::state::State;
+use keel_proof::{Epoch, Hash, ServerId};
+use keel_wire::tree::{Purpose, ToHolder};
+
+use super::descent::NODES_A_FETCH;
+use crate::chain::Chain;
+use crate::pulls::CHUNKS_A_FETCH;
+use crate::turn::Turn;
+
+/// Members are served beyond this, so that secondaries cannot keep one from coming back.
+const COPIERS: usize = 16;
+/// The nodes and chunks that one copier may have asked for.
+const ORDERS: usize = 4096;
+const IDLE: Duration = Duration::from_secs(10);
+/// A message grows to this, and then by one more item.
+const MESSAGE_BYTES: usize = 256 << 10;
+/// What it costs us to look up an item, however small.
+const LOOKUP_BYTES: usize = 256;
+
+#[derive(Default)]
+pub struct Supply {
+    copiers: BTreeMap<ServerId, Copier>,
+    served_last: ServerId,
+}
+
+#[derive(Default)]
+struct Copier {
+    pinned: Option<Pinned>,
+    nodes: VecDeque<Hash>,
+    chunks: VecDeque<ChunkId>,
+    until: Instant,
+}
+
+struct Pinned {
+    state: State,
+    /// Made on first use, since a member asks every source to pin and then picks one.
+    nodes: Option<Arc<dyn NodeSource>>,
+}
+
+impl Supply {
+    fn copier(&mut self, turn: &Turn, server: ServerId) -> Option<&mut Copier> {
+        if self.copiers.len() >= COPIERS
+            && !self.copiers.contains_key(&server)
+            && !turn.place.is_primary(server)
+        {
+            return None;
+        }
+        let copier = self.copiers.entry(server).or_default();
+        copier.until = turn.after(IDLE);
+        Some(copier)
+    }
+
+    pub fn on_pin(&mut self, turn: &mut Turn, from: ServerId, epoch: Epoch, chain: &Chain) {
+        let Some(copier) = self.copier(turn, from) else { return };
+        copier.pinned = Some(Pinned { state: chain.snapshot.state.clone(), nodes: None });
+        copier.nodes.clear();
+        turn.send(from, ToHolder::Pinned(chain.tip(epoch)));
+    }
+
+    pub fn on_fetch_nodes(&mut self, turn: &mut Turn, from: ServerId, root: Hash, hashes: Vec<Hash>) {
+        let pins_it =
+            |copier: &&mut Copier| copier.pinned.as_ref().is_some_and(|pinned| pinned.state.root() == root);
+        match self.copier(turn, from).filter(pins_it) {
+            Some(copier) if copier.nodes.len() < ORDERS => {
+                copier.nodes.extend(hashes.iter().take(NODES_A_FETCH))
+            }
+            _ => turn.send(from, ToHolder::Nodes { root, nodes: Vec::new() }),
+        }
+    }
+
+    pub fn on_fetch_chunks(&mut self, turn: &Turn, from: ServerId, chunks: &[ChunkId]) {
+        if let Some(copier) = self.copier(turn, from).filter(|copier| copier.chunks.len() < ORDERS) {
+            copier.chunks.extend(chunks.iter().take(CHUNKS_A_FETCH));
+        }
+    }
+
+    /// `opens` is when the budget does.
+    pub fn deadline(&self, opens: Instant) -> Option<Instant> {
+        self.copiers.values().map(|copier| if copier.waits() { opens } else { copier.until }).min()
+    }
+
+    /// Serves one copier, the next in turn.
+    pub fn poll(&mut self, turn: &mut Turn) {
+        if self.copiers.is_empty() {
+            return;
+        }
+        self.copiers.retain(|_, copier| !turn.passed(copier.until));
+        let waiting = self.copiers.iter_mut().filter(|(_, copier)| copier.waits());
+        let next = waiting.min_by_key(|(server, _)| **server <= self.served_last);
+        if let Some((&server, copier)) = next.filter(|_| turn.budget.is_open(turn.now.instant)) {
+            self.served_last = server;
+            let bytes = copier.send_nodes(turn, server) + copier.send_chunks(turn, server);
+            turn.budget.spend(turn.now.instant, bytes);
+        }
+    }
+}
+
+impl Copier {
+    fn waits(&self) -> bool {
+        !self.nodes.is_empty() || !self.chunks.is_empty()
+    }
+
+    fn send_nodes(&mut self, turn: &mut Turn, to: ServerId) -> usize {
+        let Some(pinned) = self.pinned.as_mut().filter(|_| !self.nodes.is_empty()) else { return 0 };
+        let source = pinned.nodes.get_or_insert_with(|| pinned.state.map().pin());
+        let (mut nodes, mut bytes) = (Vec::new(), 0);
+        while let Some(hash) = self.nodes.pop_front_if(|_| bytes < MESSAGE_BYTES) {
+            bytes += LOOKUP_BYTES;
+            // Our disk may have collected it since the state was pinned.
+            let Ok(node) = source.node(&hash) else {
+                nodes.clear();
+                self.nodes.clear();
+                break;
+            };
+            bytes += node.bytes().len();
+            nodes.push((hash, node.bytes().clone()));
+        }
+        turn.send(to, ToHolder::Nodes { root: pinned.state.root(), nodes });
+        bytes
+    }
+
+    fn send_chunks(&mut self, turn: &mut Turn, to: ServerId) -> usize {
+        let (mut chunks, mut bytes) = (Vec::new(), 0);
+        while let Some(chunk) = self.chunks.pop_front_if(|_| bytes < MESSAGE_BYTES) {
+            let found = turn.place.context.disk.chunk(&chunk);
+            bytes += LOOKUP_BYTES + found.as_ref().map_or(0, |found| found.len());
+            chunks.push((chunk, found));
+        }
+        if !chunks.is_empty() {
+            turn.send(to, ToHolder::Chunks(Purpose::Copy, chunks));
+        }
+        bytes
+    }
+}

@@ -1,0 +1,175 @@
+//! The machine: hands each input to the [`Holding`] of its ring.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use keel_machine::{Action, Context, Event, Input, Instant, Machine, Now, Part, Peer, Recovered, Ticket};
+use keel_proof::RingId;
+use keel_wire::Message;
+use keel_wire::reply::{Declined, Reply};
+use keel_wire::tree::ToTree;
+
+use crate::budget::Budget;
+use crate::holding::Holding;
+use crate::layout::Layout;
+use crate::place::Place;
+use crate::serve::ChunkRead;
+use crate::turn::Turn;
+
+/// The tree part of a server, primary or secondary.
+pub struct Holder {
+    place: Place,
+    holdings: BTreeMap<RingId, Holding>,
+    layout: Layout,
+    budget: Budget,
+    last_ticket: Ticket,
+    /// The ring that last spent from the budget. Those after it are polled first, so that none starves.
+    spent_last: RingId,
+    /// Whether there are new holdings, whose timers are not yet set.
+    unpolled: bool,
+}
+
+impl Holder {
+    pub fn new(context: Context, recovered: &Recovered, _now: Now) -> Self {
+        let mut holder = Self {
+            place: Place::new(context),
+            holdings: BTreeMap::new(),
+            layout: Layout::default(),
+            budget: Budget::default(),
+            last_ticket: Ticket::default(),
+            spent_last: RingId::CATALOG,
+            unpolled: false,
+        };
+        for snapshot in &recovered.snapshots {
+            let holding = Holding::new(snapshot.lineage.clone(), Some(snapshot));
+            holder.holdings.insert(snapshot.certificate.head.ring, holding);
+        }
+        holder.hold_our_share();
+        holder
+    }
+
+    fn hold_our_share(&mut self) {
+        let directory = &self.place.context.directory;
+        for &ring in directory.rings.keys().filter(|ring| self.place.always_follows(**ring)) {
+            let founded = directory.lineage(ring).expect("the ring is in the directory");
+            self.holdings.entry(ring).or_insert_with(|| Holding::new(founded, None));
+        }
+        self.unpolled = true;
+    }
+
+    /// `None` for a ring that we have never heard of.
+    fn enter<'a>(
+        &'a mut self,
+        now: Now,
+        ring: RingId,
+        out: &'a mut Vec<Action>,
+    ) -> Option<(&'a mut Holding, Turn<'a>)> {
+        if !self.holdings.contains_key(&ring) {
+            self.holdings.insert(ring, Holding::new(self.place.context.directory.lineage(ring)?, None));
+        }
+        let turn = Turn {
+            now,
+            ring,
+            place: &self.place,
+            budget: &mut self.budget,
+            last_ticket: &mut self.last_ticket,
+            out,
+        };
+        Some((self.holdings.get_mut(&ring)?, turn))
+    }
+
+    fn on_message(&mut self, now: Now, from: Peer, message: ToTree, out: &mut Vec<Action>) {
+        let (ring, tag) = match &message {
+            ToTree::Read(read) => (read.ring, Some(read.tag)),
+            ToTree::ReadChunk { ring, tag, .. } => (*ring, Some(*tag)),
+            ToTree::Attested { ring, .. } | ToTree::Holder { ring, .. } => (*ring, None),
+        };
+        let Some((holding, mut turn)) = self.enter(now, ring, out) else {
+            let unknown = |tag| Message::Reply(tag, Reply::Declined(Declined::NotHere(Vec::new())));
+            return out.extend(tag.map(|tag| Action::Send(from, unknown(tag))));
+        };
+        match (from, message) {
+            (Peer::Client(link), ToTree::Read(read)) => holding.on_read(&mut turn, link, read),
+            (Peer::Client(link), ToTree::ReadChunk { tag, pass, chunk, span, .. }) => {
+                holding.on_chunk_read(&mut turn, link, ChunkRead { tag, pass, chunk, span });
+            }
+            (Peer::Server(from), ToTree::Attested { epoch, nonce, attestation, .. }) => {
+                holding.on_attested(from, epoch, nonce, attestation);
+            }
+            (Peer::Server(from), ToTree::Holder { message, .. }) => {
+                holding.on_message(&mut turn, from, message)
+            }
+            _ => {}
+        }
+    }
+
+    fn on_event(&mut self, now: Now, event: Event, out: &mut Vec<Action>) {
+        match event {
+            Event::Certified { snapshot, blocks } => {
+                if let Some((holding, mut turn)) = self.enter(now, snapshot.certificate.head.ring, out) {
+                    holding.on_certified(&mut turn, snapshot, blocks);
+                }
+            }
+            Event::Behind { lineage, damaged } => {
+                if let Some((holding, mut turn)) = self.enter(now, lineage.committee().ring, out) {
+                    holding.on_behind(&mut turn, &lineage, damaged);
+                }
+            }
+            _ => {}
+        }
+    }
+
+    fn for_each_holding(&mut self, now: Now, out: &mut Vec<Action>, act: impl Fn(&mut Holding, &mut Turn)) {
+        let first = RingId(self.spent_last.0.saturating_add(1));
+        for rings in [first..RingId(u64::MAX), RingId::CATALOG..first] {
+            for (&ring, holding) in self.holdings.range_mut(rings) {
+                let (opened, budget, last_ticket) =
+                    (self.budget.opens(), &mut self.budget, &mut self.last_ticket);
+                act(holding, &mut Turn { now, ring, place: &self.place, budget, last_ticket, out });
+                if self.budget.opens() != opened {
+                    self.spent_last = ring;
+                }
+            }
+        }
+    }
+
+    fn follow_layout(&mut self, out: &mut Vec<Action>) {
+        let Some(catalog) = self.holdings.get(&RingId::CATALOG).and_then(Holding::served) else { return };
+        // On a damaged disk we try again when the state has been copied anew.
+        let Ok(Some(directory)) = self.layout.read(catalog, &self.place.context.directory) else { return };
+        let directory = Arc::new(directory);
+        out.extend(
+            [Part::Ring, Part::Depot]
+                .map(|part| Action::Tell(part, Event::Directory(Arc::clone(&directory)))),
+        );
+        self.place = self.place.with_directory(directory);
+        self.hold_our_share();
+    }
+}
+
+impl Machine for Holder {
+    fn handle(&mut self, now: Now, input: Input, out: &mut Vec<Action>) {
+        match input {
+            Input::Message(from, Message::Tree(message)) => self.on_message(now, from, message, out),
+            Input::Event(event) => self.on_event(now, event, out),
+            Input::Checkpointed(ticket) => {
+                self.for_each_holding(now, out, |holding, turn| holding.on_checkpointed(turn, ticket));
+            }
+            // What a client that is gone was waiting for times out within seconds.
+            Input::Message(..) | Input::Gone(_) | Input::Synced(_) | Input::Signed(_) => {}
+        }
+    }
+
+    fn poll(&mut self, now: Now, out: &mut Vec<Action>) {
+        self.follow_layout(out);
+        self.for_each_holding(now, out, Holding::poll);
+        self.unpolled = false;
+    }
+
+    fn deadline(&self) -> Option<Instant> {
+        if self.unpolled {
+            return Some(Instant::default());
+        }
+        self.holdings.values().filter_map(|holding| holding.deadline(self.budget.opens())).min()
+    }
+}

@@ -1,0 +1,334 @@
+//! One ring, as this server holds it.
+//!
+//! Its state comes from the server's own ring part if it is a member, and else from a parent. Either way
+//! it is *current* only once that source has brought it up to date since the server started. Until then it
+//! answers no read, feeds no child and offers no copy.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use keel_machine::{Action, Event, Instant, Link, Part, Snapshot, Ticket};
+use keel_proof::{Attestation, Block, Epoch, Hash, Lineage, RingId, Role, ServerId};
+use keel_rules::Error;
+use keel_wire::reply::Declined;
+use keel_wire::tree::{Purpose, Push, Read, ToHolder};
+
+use crate::chain::{Chain, Pushed};
+use crate::copy::{Supply, Transfer};
+use crate::follow::{Demand, Feed, Offence, Parent};
+use crate::place::Place;
+use crate::serve::{ChunkRead, Reads};
+use crate::turn::Turn;
+
+/// A follower that hears of nothing newer for this long may be cut off, and serves what it holds.
+const CUT_OFF: Duration = Duration::from_secs(3);
+/// Between a follower's checkpoints, and up to as long again at random. It bounds the nodes in memory.
+const CHECKPOINT_EVERY: Duration = Duration::from_secs(10);
+
+pub struct Holding {
+    /// The newest known, which may be ahead of the chain's.
+    lineage: Lineage,
+    chain: Option<Chain>,
+    current: bool,
+    /// Whether our disk has lost a node of the chain's state.
+    damaged: bool,
+    following: Option<Following>,
+    transfer: Option<Transfer>,
+    demand: Demand,
+    feed: Feed,
+    supply: Supply,
+    reads: Reads,
+}
+
+struct Following {
+    parent: Parent,
+    cut_off_at: Instant,
+    checkpoint_at: Instant,
+    /// The root that we last checkpointed.
+    stored: Hash,
+}
+
+impl Holding {
+    pub fn new(founded: Lineage, recovered: Option<&Snapshot>) -> Self {
+        Self {
+            lineage: recovered.map_or(founded, |snapshot| snapshot.lineage.clone()),
+            chain: recovered.cloned().map(Chain::new),
+            current: false,
+            damaged: false,
+            following: None,
+            transfer: None,
+            demand: Demand::default(),
+            feed: Feed::default(),
+            supply: Supply::default(),
+            reads: Reads::new(),
+        }
+    }
+
+    /// The state that readers may be given.
+    pub fn served(&self) -> Option<&Snapshot> {
+        self.chain.as_ref().filter(|_| self.current).map(|chain| &chain.snapshot)
+    }
+
+    fn learn(&mut self, lineage: &Lineage) {
+        if lineage.committee().epoch > self.lineage.committee().epoch {
+            self.lineage = lineage.clone();
+        }
+    }
+
+    fn advance(&mut self, turn: &mut Turn, snapshot: Snapshot, blocks: Vec<Arc<Block>>) {
+        self.learn(&snapshot.lineage);
+        if self.current {
+            self.reads.on_advance(turn, &snapshot);
+        }
+        match &mut self.chain {
+            Some(chain) => chain.advance(turn.now.instant, snapshot, blocks),
+            None => self.chain = Some(Chain::new(snapshot)),
+        }
+    }
+}
+
+/// What readers ask.
+impl Holding {
+    pub fn on_read(&mut self, turn: &mut Turn, link: Link, read: Box<Read>) {
+        match (self.admit(turn, read.epoch), &self.chain) {
+            (None, Some(chain)) => self.reads.on_read(turn, &chain.snapshot, link, read),
+            (why, _) => turn.decline(link, read.tag, why.unwrap_or(Declined::Behind(None))),
+        }
+    }
+
+    pub fn on_chunk_read(&mut self, turn: &mut Turn, link: Link, read: ChunkRead) {
+        match (self.admit(turn, Epoch(0)), &self.chain) {
+            (None, Some(chain)) => self.reads.on_chunk_read(turn, &chain.snapshot, link, read),
+            (why, _) => turn.decline(link, read.tag, why.unwrap_or(Declined::Behind(None))),
+        }
+    }
+
+    /// Counts a read, and says why it cannot be served, if it cannot.
+    fn admit(&mut self, turn: &Turn, known: Epoch) -> Option<Declined> {
+        self.demand.count_read(turn.now.instant);
+        if !may_follow(turn.place, turn.ring) && !turn.place.sits_in(self.lineage.committee()) {
+            return Some(Declined::NotHere(self.lineage.since(known).to_vec()));
+        }
+        (!self.current).then_some(Declined::Behind(None))
+    }
+
+    pub fn on_attested(&mut self, from: ServerId, epoch: Epoch, nonce: Hash, attestation: Attestation) {
+        if attestation.server == from && self.lineage.committee().member(from).is_ok() {
+            self.reads.rounds.on_attested(epoch, nonce, attestation);
+        }
+    }
+}
+
+/// What the rest of this server tells.
+impl Holding {
+    pub fn on_certified(&mut self, turn: &mut Turn, snapshot: Snapshot, blocks: Vec<Arc<Block>>) {
+        (self.current, self.following) = (true, None);
+        self.advance(turn, snapshot, blocks);
+    }
+
+    pub fn on_behind(&mut self, turn: &mut Turn, lineage: &Lineage, damaged: bool) {
+        self.learn(lineage);
+        (self.current, self.following) = (false, None);
+        if self.transfer.is_none() || damaged && !self.damaged {
+            self.damaged |= damaged;
+            let members = turn.place.members(self.lineage.committee());
+            self.transfer = Some(self.copy_from(turn, members).with_content());
+        }
+    }
+
+    pub fn on_checkpointed(&mut self, turn: &mut Turn, ticket: Ticket) {
+        let Some(snapshot) = self.transfer.as_ref().and_then(|transfer| transfer.stored(ticket)) else {
+            return;
+        };
+        (self.transfer, self.damaged) = (None, false);
+        if let Some(following) = &mut self.following {
+            following.parent.on_copied(turn);
+            (following.cut_off_at, following.stored) = (turn.after(CUT_OFF), snapshot.state.root());
+        } else {
+            turn.out.push(Action::Tell(Part::Ring, Event::Copied(snapshot.clone())));
+        }
+        if self.chain.as_ref().is_none_or(|chain| chain.head().height <= snapshot.certificate.head.height) {
+            self.advance(turn, snapshot, Vec::new());
+        }
+    }
+
+    fn copy_from(&self, turn: &mut Turn, sources: Vec<ServerId>) -> Transfer {
+        let held = self.chain.as_ref().map(|chain| &chain.snapshot);
+        Transfer::new(turn, sources, self.lineage.clone(), held, self.damaged)
+    }
+}
+
+/// What other servers send.
+impl Holding {
+    pub fn on_message(&mut self, turn: &mut Turn, from: ServerId, message: ToHolder) {
+        match message {
+            ToHolder::Follow { held, mend } => {
+                self.demand.insist(turn.now.instant);
+                self.feed.on_follow(turn, from, held, mend);
+            }
+            ToHolder::Push(push) => self.on_push(turn, from, push),
+            ToHolder::Compare(epoch) => {
+                // A member that has left still shows the way to its successors.
+                let left = turn.place.role == Role::Primary && !turn.place.sits_in(self.lineage.committee());
+                if let Some(chain) = self.chain.as_ref().filter(|_| self.current || left) {
+                    turn.send(from, ToHolder::Compared(chain.tip(epoch)));
+                }
+            }
+            ToHolder::Compared(tip) => {
+                if let Some(following) = self.following.as_mut().filter(|_| self.transfer.is_none()) {
+                    following.parent.on_compared(turn, from, tip, self.chain.as_ref().map(Chain::head));
+                }
+            }
+            ToHolder::FetchChunks(Purpose::Read, chunks) => {
+                // Members ask each other directly, so a request from one goes no further.
+                self.reads.contents.on_fetch(turn, from, &chunks, !turn.place.is_primary(from));
+            }
+            ToHolder::Chunks(Purpose::Read, chunks) => {
+                chunks
+                    .into_iter()
+                    .for_each(|(chunk, bytes)| self.reads.contents.on_chunk(turn, from, chunk, bytes));
+            }
+            copying => self.on_copy_message(turn, from, copying),
+        }
+    }
+
+    fn on_copy_message(&mut self, turn: &mut Turn, from: ServerId, message: ToHolder) {
+        match (message, &mut self.transfer) {
+            (ToHolder::Pin(epoch), _) => {
+                if let Some(chain) = self.chain.as_ref().filter(|_| self.current) {
+                    self.supply.on_pin(turn, from, epoch, chain);
+                }
+            }
+            (ToHolder::FetchNodes { root, hashes }, _) => {
+                self.supply.on_fetch_nodes(turn, from, root, hashes)
+            }
+            (ToHolder::FetchChunks(_, chunks), _) => self.supply.on_fetch_chunks(turn, from, &chunks),
+            (ToHolder::Pinned(tip), Some(transfer)) => transfer.on_pinned(turn, from, tip),
+            (ToHolder::Nodes { root, nodes }, Some(transfer)) => transfer.on_nodes(turn, from, root, nodes),
+            (ToHolder::Chunks(_, chunks), Some(transfer)) => {
+                chunks.into_iter().for_each(|(chunk, bytes)| transfer.on_chunk(turn, from, chunk, bytes));
+            }
+            _ => {}
+        }
+    }
+
+    fn on_push(&mut self, turn: &mut Turn, from: ServerId, push: Push) {
+        let Some(following) = &mut self.following else { return };
+        if from != following.parent.server() || self.transfer.is_some() {
+            return;
+        }
+        let (more, bare) = (push.more, push.blocks.is_empty());
+        let chain = self.chain.as_ref().filter(|_| !self.damaged);
+        match chain.map(|chain| chain.check(&turn.place.context, push)) {
+            Some(Ok(Pushed::Stale)) => {}
+            Some(Ok(Pushed::Level)) => self.current |= !more,
+            Some(Ok(Pushed::Advance(snapshot, blocks))) => {
+                following.cut_off_at = turn.after(CUT_OFF);
+                self.current |= !more;
+                self.advance(turn, snapshot, blocks);
+            }
+            Some(Ok(Pushed::Gap)) if !bare => following.parent.mend(),
+            Some(Ok(Pushed::Gap)) if !following.parent.may_copy(turn) => {
+                following.parent.leave(turn, Offence::Slow)
+            }
+            Some(Ok(Pushed::Gap)) | None => self.transfer = Some(self.copy_from(turn, vec![from])),
+            Some(Err(Error::Invalid(why))) => {
+                turn.blame(from, why);
+                following.parent.leave(turn, Offence::Lied);
+            }
+            Some(Err(Error::Missing(_))) => self.on_damage(turn),
+        }
+    }
+
+    /// A follower copies the state again, at its parent's next push. A member's ring part does that for it.
+    fn on_damage(&mut self, turn: &mut Turn) {
+        turn.rare("lost a node of the map");
+        if let Some(following) = self.following.as_mut().filter(|_| !self.damaged) {
+            following.parent.mend();
+            (self.damaged, self.current) = (true, false);
+        }
+    }
+}
+
+/// Timers.
+impl Holding {
+    /// `budget_opens` is when copiers may next be served.
+    pub fn deadline(&self, budget_opens: Instant) -> Option<Instant> {
+        let parent = self.following.as_ref().filter(|_| self.transfer.is_none()).map(|f| f.parent.deadline());
+        let feed = self.chain.as_ref().filter(|_| self.current).and_then(|chain| self.feed.deadline(chain));
+        let transfer = self.transfer.as_ref().and_then(Transfer::deadline);
+        [parent, feed, transfer, self.supply.deadline(budget_opens), self.reads.deadline()]
+            .into_iter()
+            .flatten()
+            .min()
+    }
+
+    pub fn poll(&mut self, turn: &mut Turn) {
+        self.start_or_stop_following(turn);
+        if let Some(transfer) = &mut self.transfer {
+            transfer.poll(turn);
+            if let Some(offence) = transfer.failure() {
+                self.transfer = None;
+                if let Some(following) = &mut self.following {
+                    following.parent.leave(turn, offence);
+                    following.cut_off_at = turn.after(CUT_OFF);
+                }
+            }
+        }
+        let chain = self.chain.as_ref().filter(|_| self.current);
+        if let Some(chain) = chain {
+            self.feed.poll(turn, chain);
+        }
+        self.reads.poll(turn, chain.map(|chain| &chain.snapshot));
+        if std::mem::take(&mut self.reads.damaged) {
+            self.on_damage(turn);
+        }
+        self.poll_following(turn);
+        let (place, parent) =
+            (turn.place, self.following.as_ref().map(|following| following.parent.server()));
+        self.reads.contents.poll(turn, || {
+            let neighbour = parent.filter(|parent| !place.is_primary(*parent));
+            neighbour.into_iter().chain(place.members(self.lineage.committee())).collect()
+        });
+        self.supply.poll(turn);
+    }
+
+    fn start_or_stop_following(&mut self, turn: &mut Turn) {
+        let (place, ring) = (turn.place, turn.ring);
+        let wanted = may_follow(place, ring)
+            && (self.demand.lasts(turn.now.instant) || place.always_follows(ring))
+            && !place.sits_in(self.lineage.committee());
+        if wanted && self.following.is_none() {
+            self.following = Some(Following {
+                parent: Parent::new(turn, &self.lineage),
+                cut_off_at: turn.after(CUT_OFF),
+                checkpoint_at: turn.after(CHECKPOINT_EVERY + turn.jitter(CHECKPOINT_EVERY)),
+                stored: self.chain.as_ref().map_or(Hash::default(), |chain| chain.head().root),
+            });
+        } else if !wanted && self.following.take().is_some() {
+            (self.current, self.transfer) = (false, None);
+            if let Some(chain) = self.chain.as_mut().filter(|_| !self.damaged) {
+                chain.forget_blocks();
+                turn.checkpoint(chain.snapshot.clone());
+            }
+        }
+    }
+
+    fn poll_following(&mut self, turn: &mut Turn) {
+        let Some(following) = self.following.as_mut().filter(|_| self.transfer.is_none()) else { return };
+        following.parent.poll(turn, &mut self.lineage, self.chain.as_ref().map(Chain::head));
+        let Some(chain) = self.chain.as_ref().filter(|_| !self.damaged) else { return };
+        self.current |= turn.passed(following.cut_off_at);
+        if turn.passed(following.checkpoint_at) {
+            following.checkpoint_at = turn.after(CHECKPOINT_EVERY + turn.jitter(CHECKPOINT_EVERY));
+            if std::mem::replace(&mut following.stored, chain.head().root) != chain.head().root {
+                turn.checkpoint(chain.snapshot.clone());
+            }
+        }
+    }
+}
+
+/// A primary holds only the rings that it sits in, and the catalog.
+fn may_follow(place: &Place, ring: RingId) -> bool {
+    place.role == Role::Secondary || ring == RingId::CATALOG
+}

@@ -1,0 +1,150 @@
+//! Gives content to readers and to other servers, and pulls it by hash on a miss.
+//!
+//! Misses of one chunk share one pull, and a site's secondaries pull through their parents, so a cold file
+//! crosses to a site about once.
+
+use std::collections::VecDeque;
+
+use keel_machine::{Action, Event, Instant, Link, Part, Write};
+use keel_proof::content::{ChunkId, Slice, Slicer};
+use keel_proof::limits::INLINE_BYTES;
+use keel_proof::{Answer, Blob, Freshness, Role, ServerId};
+use keel_wire::Tag;
+use keel_wire::reply::{Declined, Reply};
+use keel_wire::tree::{Purpose, Span, ToHolder};
+
+use crate::pulls::{CHUNKS_A_FETCH, Pulls};
+use crate::turn::Turn;
+
+const WAITERS: usize = 8192;
+/// Reading a large chunk hashes all of it, however little is wanted. So the last few stay in memory.
+const HOT_CHUNKS: usize = 4;
+/// A message of chunks grows to this, and then by one more.
+const MESSAGE_BYTES: usize = 256 << 10;
+
+pub struct Contents {
+    pulls: Pulls<Waiter>,
+    /// The most recently read first.
+    hot: VecDeque<(ChunkId, Slicer)>,
+}
+
+enum Waiter {
+    Reader(Box<Delivery>),
+    Server(ServerId),
+}
+
+/// A reply that lacks only its bytes.
+pub struct Delivery {
+    pub link: Link,
+    pub tag: Tag,
+    pub span: Span,
+    /// `None` for a read of a bare chunk.
+    pub answer: Option<(Answer, Option<Freshness>)>,
+}
+
+impl Delivery {
+    /// For a span with no bytes in it.
+    pub fn send_nothing(self, turn: &mut Turn) {
+        self.send(turn, &Slicer::new(Blob::default()));
+    }
+
+    fn send(self, turn: &mut Turn, chunk: &Slicer) {
+        let slice: Slice = chunk.cut(self.span.start..self.span.end);
+        let reply = match self.answer {
+            Some((answer, freshness)) => Reply::Answer { answer, freshness, slice: Some(slice) },
+            None => Reply::Slice(slice),
+        };
+        turn.reply(self.link, self.tag, reply);
+    }
+}
+
+impl Contents {
+    pub fn new() -> Self {
+        Self { pulls: Pulls::new(Purpose::Read), hot: VecDeque::new() }
+    }
+
+    pub fn deliver(&mut self, turn: &mut Turn, chunk: ChunkId, delivery: Delivery) {
+        let hot = self.hot.iter().position(|(id, _)| *id == chunk).and_then(|at| self.hot.remove(at));
+        let found =
+            hot.map(|(_, slicer)| slicer).or_else(|| turn.place.context.disk.chunk(&chunk).map(Slicer::new));
+        match found {
+            Some(slicer) => {
+                delivery.send(turn, &slicer);
+                self.keep_hot(chunk, slicer);
+            }
+            None if self.pulls.waiting() >= WAITERS => {
+                turn.decline(delivery.link, delivery.tag, Declined::Busy)
+            }
+            None => self.pulls.want(turn.now.instant, chunk, Waiter::Reader(Box::new(delivery))),
+        }
+    }
+
+    fn keep_hot(&mut self, chunk: ChunkId, slicer: Slicer) {
+        if slicer.chunk().len() as u64 > INLINE_BYTES {
+            self.hot.truncate(HOT_CHUNKS - 1);
+            self.hot.push_front((chunk, slicer));
+        }
+    }
+
+    /// With `relay`, we pull what we lack for the asker.
+    pub fn on_fetch(&mut self, turn: &mut Turn, from: ServerId, chunks: &[ChunkId], relay: bool) {
+        let mut answers = Vec::new();
+        for &chunk in chunks.iter().take(CHUNKS_A_FETCH) {
+            match turn.place.context.disk.chunk(&chunk) {
+                None if relay && self.pulls.waiting() < WAITERS => {
+                    self.pulls.want(turn.now.instant, chunk, Waiter::Server(from));
+                }
+                bytes => answers.push((chunk, bytes)),
+            }
+        }
+        send_chunks(turn, from, Purpose::Read, answers);
+    }
+
+    pub fn on_chunk(&mut self, turn: &mut Turn, from: ServerId, chunk: ChunkId, bytes: Option<Blob>) {
+        let Some((bytes, waiters)) = self.pulls.receive(turn, from, chunk, bytes) else { return };
+        let slicer = Slicer::new(bytes.clone());
+        for waiter in waiters {
+            match waiter {
+                Waiter::Reader(delivery) => delivery.send(turn, &slicer),
+                Waiter::Server(to) => {
+                    send_chunks(turn, to, Purpose::Read, vec![(chunk, Some(bytes.clone()))])
+                }
+            }
+        }
+        self.keep_hot(chunk, slicer);
+        turn.out.push(Action::Write(Write::Cache(chunk, bytes)));
+        if turn.place.role == Role::Primary {
+            turn.out.push(Action::Tell(Part::Depot, Event::Lacking(turn.ring, chunk)));
+        }
+    }
+
+    pub fn deadline(&self) -> Option<Instant> {
+        self.pulls.deadline()
+    }
+
+    pub fn poll(&mut self, turn: &mut Turn, sources: impl FnOnce() -> Vec<ServerId>) {
+        for failure in self.pulls.poll(turn, sources) {
+            for waiter in failure.waiters {
+                match waiter {
+                    Waiter::Reader(delivery) => {
+                        turn.decline(delivery.link, delivery.tag, Declined::NoContent)
+                    }
+                    Waiter::Server(to) => send_chunks(turn, to, Purpose::Read, vec![(failure.chunk, None)]),
+                }
+            }
+        }
+    }
+}
+
+/// In as many messages as it takes.
+fn send_chunks(turn: &mut Turn, to: ServerId, purpose: Purpose, chunks: Vec<(ChunkId, Option<Blob>)>) {
+    let (mut message, mut bytes, mut chunks) = (Vec::new(), 0, chunks.into_iter().peekable());
+    while let Some(chunk) = chunks.next() {
+        bytes += chunk.1.as_ref().map_or(0, |chunk| chunk.len());
+        message.push(chunk);
+        if bytes >= MESSAGE_BYTES || chunks.peek().is_none() {
+            turn.send(to, ToHolder::Chunks(purpose, std::mem::take(&mut message)));
+            bytes = 0;
+        }
+    }
+}

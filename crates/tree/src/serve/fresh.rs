@@ -1,0 +1,153 @@
+//! Merges fresh reads into rounds, so that the ring's work grows with sites and not with readers.
+//!
+//! A round puts its readers' nonces under one Merkle root and asks every member to attest it. So a reader
+//! shares only a round that began after its read did. The round ends when any 2f+1 attestations are at or
+//! below the certificate that we hold. A member that attests too high is left out, like a silent one.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use keel_machine::{Action, Instant, Snapshot};
+use keel_proof::{Attestation, Epoch, Freshness, Hash, MerklePath, ServerId, merkle_paths};
+use keel_wire::Message;
+use keel_wire::reply::Declined;
+use keel_wire::ring::ToRing;
+
+use super::Reader;
+use crate::turn::Turn;
+
+const PACE: Duration = Duration::from_millis(10);
+/// Longer than the slowest round trip and a signature.
+const ASK_AGAIN: Duration = Duration::from_millis(500);
+const GIVE_UP: Duration = Duration::from_secs(3);
+
+#[derive(Default)]
+pub struct Rounds {
+    /// For the next round.
+    gathered: Vec<Reader>,
+    rests_until: Instant,
+    open: Vec<Round>,
+    readers: usize,
+}
+
+struct Round {
+    root: Hash,
+    readers: Vec<(Reader, MerklePath)>,
+    /// Verified only when they would end the round.
+    heard: BTreeMap<ServerId, (Epoch, Attestation)>,
+    /// Whether anything has happened since we last counted them.
+    news: bool,
+    asks_again: Instant,
+    gives_up: Instant,
+}
+
+impl Rounds {
+    pub fn readers(&self) -> usize {
+        self.readers
+    }
+
+    pub fn join(&mut self, reader: Reader) {
+        self.gathered.push(reader);
+        self.readers += 1;
+    }
+
+    /// The caller has checked that `attestation` is from the member that it names.
+    pub fn on_attested(&mut self, epoch: Epoch, nonce: Hash, attestation: Attestation) {
+        let Some(round) = self.open.iter_mut().find(|round| round.root == nonce) else { return };
+        if round.heard.get(&attestation.server).is_none_or(|(before, _)| *before < epoch) {
+            round.heard.insert(attestation.server, (epoch, attestation));
+            round.news = true;
+        }
+    }
+
+    pub fn on_advance(&mut self) {
+        self.open.iter_mut().for_each(|round| round.news = true);
+    }
+
+    pub fn deadline(&self) -> Option<Instant> {
+        let next = (!self.gathered.is_empty()).then_some(self.rests_until);
+        self.open.iter().map(|round| round.asks_again).chain(next).min()
+    }
+
+    /// The readers for whom this snapshot is now shown to be fresh.
+    pub fn poll(&mut self, turn: &mut Turn, snapshot: &Snapshot) -> Vec<(Reader, Freshness)> {
+        if !self.gathered.is_empty() && turn.passed(self.rests_until) {
+            self.rests_until = turn.after(PACE);
+            self.open.push(Round::new(turn, std::mem::take(&mut self.gathered)));
+        }
+        let mut fresh = Vec::new();
+        self.open.retain_mut(|round| {
+            if let Some(attestations) = round.settle(turn, snapshot) {
+                self.readers -= round.readers.len();
+                let freshness = |path| Freshness { path, attestations: attestations.clone() };
+                fresh.extend(round.readers.drain(..).map(|(reader, path)| (reader, freshness(path))));
+            } else if turn.passed(round.gives_up) {
+                self.readers -= round.readers.len();
+                round.give_up(turn, snapshot);
+            } else if turn.passed(round.asks_again) {
+                round.ask(turn, snapshot);
+            }
+            !round.readers.is_empty()
+        });
+        fresh
+    }
+
+    /// Declines every reader.
+    pub fn abandon(&mut self, turn: &mut Turn) {
+        let asked = self.open.drain(..).flat_map(|round| round.readers).map(|(reader, _)| reader);
+        asked.chain(self.gathered.drain(..)).for_each(|reader| reader.decline(turn, Declined::Behind(None)));
+        self.readers = 0;
+    }
+}
+
+impl Round {
+    fn new(turn: &Turn, readers: Vec<Reader>) -> Self {
+        let nonces: Vec<_> = readers.iter().filter_map(|reader| reader.read.nonce).collect();
+        let (root, paths) = merkle_paths(&nonces);
+        let readers = readers.into_iter().zip(paths).collect();
+        let (asks_again, gives_up) = (turn.now.instant, turn.after(GIVE_UP));
+        Self { root, readers, heard: BTreeMap::new(), news: false, asks_again, gives_up }
+    }
+
+    /// Asks those that have not attested in this epoch. The nonce is as good after a handover as before.
+    fn ask(&mut self, turn: &mut Turn, snapshot: &Snapshot) {
+        let committee = snapshot.lineage.committee();
+        let silent = |member: &_| self.heard.get(member).is_none_or(|(epoch, _)| *epoch != committee.epoch);
+        let attest = Message::Ring(ToRing::Attest { ring: turn.ring, nonce: self.root });
+        turn.out.push(Action::Broadcast(committee.servers().filter(silent).collect(), attest));
+        self.asks_again = turn.after(ASK_AGAIN);
+    }
+
+    /// 2f+1 good attestations that the snapshot is at or past, in rising order of server.
+    fn settle(&mut self, turn: &mut Turn, snapshot: &Snapshot) -> Option<Vec<Attestation>> {
+        let (committee, certificate) = (snapshot.lineage.committee(), &snapshot.certificate);
+        if !std::mem::take(&mut self.news) || certificate.head.handover.is_some() {
+            return None;
+        }
+        loop {
+            let met = self.heard.values().filter(|(epoch, attestation)| {
+                *epoch == committee.epoch && attestation.position <= certificate.position()
+            });
+            if met.clone().count() < committee.quorum() {
+                return None;
+            }
+            let chosen = met.take(committee.quorum()).map(|(_, attestation)| attestation);
+            let verifier = &turn.place.context.verifier;
+            let forged = chosen.clone().find_map(|attestation| {
+                Some((attestation.server, verifier.attestation(committee, self.root, attestation).err()?))
+            });
+            let Some((liar, why)) = forged else { return Some(chosen.cloned().collect()) };
+            turn.blame(liar, why);
+            self.heard.remove(&liar);
+        }
+    }
+
+    fn give_up(&mut self, turn: &mut Turn, snapshot: &Snapshot) {
+        let why = if self.heard.len() < snapshot.lineage.committee().quorum() {
+            Declined::NoQuorum
+        } else {
+            Declined::Behind(Some(snapshot.certificate.head.time))
+        };
+        self.readers.drain(..).for_each(|(reader, _)| reader.decline(turn, why.clone()));
+    }
+}

@@ -1,0 +1,227 @@
+//! Serves reads: checks the reader, waits for a head that is new enough, proves the answer, adds content.
+//!
+//! Honest servers serve a project only to its readers. A denial is proved like any answer, and on the head
+//! that would have answered.
+
+mod content;
+mod fresh;
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use keel_machine::{Instant, Link, Snapshot};
+use keel_proof::content::ChunkId;
+use keel_proof::map::MissingNode;
+use keel_proof::{Answer, Epoch, Found, Freshness, Head, Invalid, Pass, ProjectId, PublicKey, Query};
+use keel_wire::Tag;
+use keel_wire::reply::{Declined, Reply};
+use keel_wire::tree::{Read, Span};
+
+use crate::turn::Turn;
+use content::{Contents, Delivery};
+use fresh::Rounds;
+
+/// How long a read waits for a head that is new enough, and how many may wait for one or for a round.
+const HOLD: Duration = Duration::from_millis(500);
+const WAITING: usize = 16_384;
+/// With a head older than this we are not slightly behind, and the reader had better look elsewhere.
+const HOLD_AGE: Duration = Duration::from_secs(2);
+/// Three paths, and then some.
+const QUERY_BYTES: usize = 4096;
+
+/// The reads of one ring that are under way.
+pub struct Reads {
+    /// Oldest first.
+    held: VecDeque<(Instant, Reader)>,
+    pub rounds: Rounds,
+    pub contents: Contents,
+    /// Whether a lookup met a node that our disk has lost.
+    pub damaged: bool,
+}
+
+/// A read whose pass is good.
+pub struct Reader {
+    link: Link,
+    read: Box<Read>,
+}
+
+/// A client's request for part of a chunk.
+pub struct ChunkRead {
+    pub tag: Tag,
+    pub pass: Pass,
+    pub chunk: ChunkId,
+    pub span: Span,
+}
+
+impl Reads {
+    pub fn new() -> Self {
+        Self { held: VecDeque::new(), rounds: Rounds::default(), contents: Contents::new(), damaged: false }
+    }
+
+    pub fn on_read(&mut self, turn: &mut Turn, snapshot: &Snapshot, link: Link, read: Box<Read>) {
+        let head = &snapshot.certificate.head;
+        if let Err(why) = check_pass(turn, link, &read.pass).and_then(|()| check_size(&read.query)) {
+            return turn.decline(link, read.tag, Declined::Invalid(head.epoch, why.to_string()));
+        }
+        let reader = Reader { link, read };
+        let fresh = reader.read.nonce.is_some();
+        if !fresh && reader.accepts(head) {
+            self.answer(turn, snapshot, reader, None);
+        } else if self.held.len() + self.rounds.readers() >= WAITING {
+            reader.decline(turn, Declined::Busy);
+        } else if fresh {
+            self.rounds.join(reader);
+        } else if turn.now.time.since(head.time) < HOLD_AGE {
+            self.held.push_back((turn.after(HOLD), reader));
+        } else {
+            reader.decline(turn, Declined::Behind(Some(head.time)));
+        }
+    }
+
+    pub fn on_chunk_read(&mut self, turn: &mut Turn, snapshot: &Snapshot, link: Link, read: ChunkRead) {
+        let ChunkRead { tag, pass, chunk, span } = read;
+        let head = &snapshot.certificate.head;
+        if let Err(why) = check_pass(turn, link, &pass) {
+            return turn.decline(link, tag, Declined::Invalid(head.epoch, why.to_string()));
+        }
+        if !Query::Right(chunk.project, pass.user).within(&head.range) {
+            return turn.decline(link, tag, Declined::NotHere(Vec::new()));
+        }
+        match denial(snapshot, Epoch(0), chunk.project, &pass.user) {
+            Ok(None) => self.contents.deliver(turn, chunk, Delivery { link, tag, span, answer: None }),
+            Ok(Some(answer)) => turn.reply(link, tag, Reply::Denied { answer, freshness: None }),
+            Err(MissingNode(_)) => self.fail(turn, link, tag),
+        }
+    }
+
+    /// Answers the held reads that this new head is good for.
+    pub fn on_advance(&mut self, turn: &mut Turn, snapshot: &Snapshot) {
+        for (until, reader) in std::mem::take(&mut self.held) {
+            if reader.accepts(&snapshot.certificate.head) {
+                self.answer(turn, snapshot, reader, None);
+            } else {
+                self.held.push_back((until, reader));
+            }
+        }
+        self.rounds.on_advance();
+    }
+
+    pub fn deadline(&self) -> Option<Instant> {
+        let held = self.held.front().map(|(until, _)| *until);
+        [held, self.rounds.deadline(), self.contents.deadline()].into_iter().flatten().min()
+    }
+
+    /// `snapshot` is `None` while we may not answer.
+    pub fn poll(&mut self, turn: &mut Turn, snapshot: Option<&Snapshot>) {
+        let behind = || Declined::Behind(snapshot.map(|snapshot| snapshot.certificate.head.time));
+        while let Some((_, reader)) = self.held.pop_front_if(|(until, _)| turn.passed(*until)) {
+            reader.decline(turn, behind());
+        }
+        let Some(snapshot) = snapshot else { return self.rounds.abandon(turn) };
+        for (reader, freshness) in self.rounds.poll(turn, snapshot) {
+            if reader.accepts(&snapshot.certificate.head) {
+                self.answer(turn, snapshot, reader, Some(freshness));
+            } else {
+                reader.decline(turn, behind());
+            }
+        }
+    }
+
+    fn answer(&mut self, turn: &mut Turn, snapshot: &Snapshot, reader: Reader, freshness: Option<Freshness>) {
+        let Reader { link, read } = reader;
+        if let Err(MissingNode(_)) = self.try_answer(turn, snapshot, link, &read, freshness) {
+            self.fail(turn, link, read.tag);
+        }
+    }
+
+    fn try_answer(
+        &mut self,
+        turn: &mut Turn,
+        snapshot: &Snapshot,
+        link: Link,
+        read: &Read,
+        freshness: Option<Freshness>,
+    ) -> Result<(), MissingNode> {
+        let Read { tag, epoch, ref query, .. } = *read;
+        if !query.within(&snapshot.certificate.head.range) {
+            turn.decline(link, tag, Declined::NotHere(snapshot.lineage.since(epoch).to_vec()));
+            return Ok(());
+        }
+        let project = guarded_project(query, &read.pass.user);
+        if let Some(project) = project
+            && let Some(answer) = denial(snapshot, epoch, project, &read.pass.user)?
+        {
+            turn.reply(link, tag, Reply::Denied { answer, freshness });
+            return Ok(());
+        }
+        let (found, answer) = prove(snapshot, epoch, query)?;
+        let content = if let Found::Version(Some(version)) = found { version.content } else { None };
+        match (project, content.filter(|content| content.depth == 0), read.span) {
+            (Some(project), Some(content), Some(span)) => {
+                let delivery = Delivery { link, tag, span, answer: Some((answer, freshness)) };
+                if span.start < span.end.min(content.size) {
+                    self.contents.deliver(turn, ChunkId { project, hash: content.root }, delivery);
+                } else {
+                    delivery.send_nothing(turn);
+                }
+            }
+            _ => turn.reply(link, tag, Reply::Answer { answer, freshness, slice: None }),
+        }
+        Ok(())
+    }
+
+    fn fail(&mut self, turn: &mut Turn, link: Link, tag: Tag) {
+        self.damaged = true;
+        turn.decline(link, tag, Declined::Behind(None));
+    }
+}
+
+impl Reader {
+    fn accepts(&self, head: &Head) -> bool {
+        head.height >= self.read.floor && head.time >= self.read.not_before
+    }
+
+    fn decline(self, turn: &mut Turn, why: Declined) {
+        turn.decline(self.link, self.read.tag, why);
+    }
+}
+
+fn check_pass(turn: &Turn, link: Link, pass: &Pass) -> Result<(), Invalid> {
+    let context = &turn.place.context;
+    context.verifier.pass(context.directory.cluster, &link.key, pass).map(drop)
+}
+
+fn check_size(query: &Query) -> Result<(), Invalid> {
+    let fits = borsh::object_length(query).is_ok_and(|bytes| bytes <= QUERY_BYTES);
+    fits.then_some(()).ok_or(Invalid::Malformed("a query is too long"))
+}
+
+/// The project that `user` must be a reader of. Anyone may ask for their own right, and for the outcome
+/// of a request whose id they know.
+fn guarded_project(query: &Query, user: &PublicKey) -> Option<ProjectId> {
+    match query {
+        Query::Latest(key) | Query::Version(key, _) => Some(key.project),
+        Query::History { key, .. } | Query::List { prefix: key, .. } => Some(key.project),
+        Query::Right(project, whose) => (whose != user).then_some(*project),
+        Query::Outcome(_) => None,
+    }
+}
+
+/// The proof that `user` may not read the project, if that is so.
+fn denial(
+    snapshot: &Snapshot,
+    epoch: Epoch,
+    project: ProjectId,
+    user: &PublicKey,
+) -> Result<Option<Answer>, MissingNode> {
+    if snapshot.state.right(project, user)?.is_some() {
+        return Ok(None);
+    }
+    Ok(Some(prove(snapshot, epoch, &Query::Right(project, *user))?.1))
+}
+
+fn prove(snapshot: &Snapshot, epoch: Epoch, query: &Query) -> Result<(Found, Answer), MissingNode> {
+    let (found, proof) = snapshot.state.prove(&snapshot.certificate.head.range, query)?;
+    let successions = snapshot.lineage.since(epoch).to_vec();
+    Ok((found, Answer { successions, certificate: (*snapshot.certificate).clone(), proof }))
+}

@@ -1,0 +1,72 @@
+//! What the code for one ring has at hand while it handles an input: the time, its place, and its outputs.
+
+use std::time::Duration;
+
+use keel_machine::{Action, Instant, Link, Notice, Now, Peer, Snapshot, Ticket};
+use keel_proof::{Hash, Invalid, RingId, ServerId};
+use keel_wire::reply::{Declined, Reply};
+use keel_wire::tree::{ToHolder, ToTree};
+use keel_wire::{Message, Tag};
+
+use crate::budget::Budget;
+use crate::place::Place;
+
+pub struct Turn<'a> {
+    pub now: Now,
+    pub ring: RingId,
+    pub place: &'a Place,
+    /// Shared by all the rings.
+    pub budget: &'a mut Budget,
+    pub last_ticket: &'a mut Ticket,
+    pub out: &'a mut Vec<Action>,
+}
+
+impl Turn<'_> {
+    pub fn after(&self, wait: Duration) -> Instant {
+        self.now.instant + wait
+    }
+
+    pub fn passed(&self, moment: Instant) -> bool {
+        self.now.instant >= moment
+    }
+
+    /// Up to `most`, and different at each server.
+    pub fn jitter(&self, most: Duration) -> Duration {
+        let drawn = Hash::of("keel/tree/jitter", &(self.place.context.entropy, self.ring, self.now.time));
+        most * u32::from(drawn.0[0]) / 255
+    }
+
+    pub fn send(&mut self, to: ServerId, message: ToHolder) {
+        self.broadcast(vec![to], message);
+    }
+
+    pub fn broadcast(&mut self, to: Vec<ServerId>, message: ToHolder) {
+        let message = Message::Tree(ToTree::Holder { ring: self.ring, message });
+        self.out.push(match to[..] {
+            [only] => Action::Send(Peer::Server(only), message),
+            _ => Action::Broadcast(to, message),
+        });
+    }
+
+    pub fn reply(&mut self, link: Link, tag: Tag, reply: Reply) {
+        self.out.push(Action::Send(Peer::Client(link), Message::Reply(tag, reply)));
+    }
+
+    pub fn decline(&mut self, link: Link, tag: Tag, why: Declined) {
+        self.reply(link, tag, Reply::Declined(why));
+    }
+
+    pub fn checkpoint(&mut self, snapshot: Snapshot) -> Ticket {
+        self.last_ticket.0 += 1;
+        self.out.push(Action::Checkpoint(*self.last_ticket, vec![snapshot]));
+        *self.last_ticket
+    }
+
+    pub fn blame(&mut self, server: ServerId, why: Invalid) {
+        self.out.push(Action::Notice(Notice::Misbehaved { peer: Peer::Server(server), why }));
+    }
+
+    pub fn rare(&mut self, what: &'static str) {
+        self.out.push(Action::Notice(Notice::Rare(self.ring, what)));
+    }
+}
