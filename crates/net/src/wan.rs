@@ -42,37 +42,37 @@ impl Path {
     }
 
     /// A queue from which frames leave, in order, as they arrive.
-    pub fn line(&self) -> (Departures, Arrivals) {
+    pub fn line<T>(&self) -> (Departures<T>, Arrivals<T>) {
         let (sender, receiver) = mpsc::unbounded_channel();
         let window = Arc::new(Semaphore::new(WINDOW_BYTES));
         (Departures { path: self.clone(), window, sender }, Arrivals(receiver))
     }
 }
 
-type InFlight = (Instant, Vec<u8>, OwnedSemaphorePermit);
+type InFlight<T> = (Instant, T, OwnedSemaphorePermit);
 
-pub(crate) struct Departures {
+pub(crate) struct Departures<T> {
     path: Path,
     window: Arc<Semaphore>,
-    sender: mpsc::UnboundedSender<InFlight>,
+    sender: mpsc::UnboundedSender<InFlight<T>>,
 }
 
-pub(crate) struct Arrivals(mpsc::UnboundedReceiver<InFlight>);
+pub(crate) struct Arrivals<T>(mpsc::UnboundedReceiver<InFlight<T>>);
 
-impl Departures {
-    pub async fn send(&self, body: Vec<u8>) {
-        let share = Arc::clone(&self.window).acquire_many_owned((body.len() + FRAME_OVERHEAD_BYTES) as u32);
+impl<T> Departures<T> {
+    pub async fn send(&self, frame: T, bytes: usize) {
+        let share = Arc::clone(&self.window).acquire_many_owned((bytes + FRAME_OVERHEAD_BYTES) as u32);
         if let (Ok(share), Some(arrival)) = (share.await, self.path.arrival()) {
-            let _ = self.sender.send((arrival, body, share));
+            let _ = self.sender.send((arrival, frame, share));
         }
     }
 }
 
-impl Arrivals {
+impl<T> Arrivals<T> {
     /// `None` once the departures have ended and everything in flight has arrived.
-    pub async fn next(&mut self) -> Option<Vec<u8>> {
-        let (arrival, body, _share) = self.0.recv().await?;
+    pub async fn next(&mut self) -> Option<T> {
+        let (arrival, frame, _share) = self.0.recv().await?;
         sleep_until(arrival).await;
-        Some(body)
+        Some(frame)
     }
 }

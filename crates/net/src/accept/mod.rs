@@ -32,7 +32,7 @@ use crate::{Endpoint, Frame, LinkError, Meter, Refusal, Wan, frame, socket, tls}
 
 const HANDSHAKES: usize = 1024;
 
-/// What all clients together may hold in large frames that have not fully arrived.
+/// What all clients together may hold in large frames that the inbox has not yet taken.
 const ARRIVING_BYTES: usize = 128 * 1024 * 1024;
 
 /// Where a server's incoming messages go.

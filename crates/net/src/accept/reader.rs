@@ -7,7 +7,7 @@ use std::time::Duration;
 use keel_machine::Peer;
 use keel_wire::FRAME_BYTES;
 use tokio::io::AsyncRead;
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::timeout;
 
 use crate::frame::{self, TRUSTED_BYTES};
@@ -28,7 +28,13 @@ pub(super) struct Reader<'a, S> {
     pub used: &'a AtomicBool,
 }
 
-impl<S: AsyncRead + Unpin> Reader<'_, S> {
+/// A frame, which holds its share of memory until the inbox has taken it.
+struct Received<'a> {
+    body: Vec<u8>,
+    _share: Option<SemaphorePermit<'a>>,
+}
+
+impl<'a, S: AsyncRead + Unpin> Reader<'a, S> {
     pub async fn deliver_all(
         mut self,
         from: Peer,
@@ -44,38 +50,42 @@ impl<S: AsyncRead + Unpin> Reader<'_, S> {
         let depart = async move {
             loop {
                 match self.next().await {
-                    Ok(body) => departures.send(body).await,
+                    Ok(frame) => {
+                        let bytes = frame.body.len();
+                        departures.send(frame, bytes).await;
+                    }
                     // What is in flight still arrives.
                     Err(ended) => return Ok(ended),
                 }
             }
         };
         let arrive = async {
-            while let Some(body) = arrivals.next().await {
-                deliver(from, body, inbox).await?;
+            while let Some(frame) = arrivals.next().await {
+                deliver(from, frame, inbox).await?;
             }
             Ok::<_, LinkError>(())
         };
         Err(tokio::try_join!(depart, arrive)?.0)
     }
 
-    async fn next(&mut self) -> Result<Vec<u8>, LinkError> {
+    async fn next(&mut self) -> Result<Received<'a>, LinkError> {
         self.outbox.room().await;
         let length = frame::read_length(&mut self.stream, FRAME_BYTES).await?;
-        let body = match self.arriving {
+        let (_share, body) = match self.arriving {
             Some(arriving) if length > TRUSTED_BYTES => {
-                let _share = arriving.acquire_many(length as u32).await;
-                timeout(LARGE_FRAME, frame::read_body(&mut self.stream, length)).await??
+                let share = arriving.acquire_many(length as u32).await.ok();
+                (share, timeout(LARGE_FRAME, frame::read_body(&mut self.stream, length)).await??)
             }
-            _ => frame::read_body(&mut self.stream, length).await?,
+            _ => (None, frame::read_body(&mut self.stream, length).await?),
         };
         self.meter.count_received(&body);
         self.used.store(true, Relaxed);
-        Ok(body)
+        Ok(Received { body, _share })
     }
 }
 
-async fn deliver(from: Peer, body: Vec<u8>, inbox: &impl Inbox) -> Result<(), LinkError> {
+async fn deliver(from: Peer, received: Received<'_>, inbox: &impl Inbox) -> Result<(), LinkError> {
+    let Received { body, _share } = received;
     let (message, bytes) = (frame::decode(&body)?, body.len());
     drop(body);
     inbox.deliver(from, message, bytes).await;

@@ -1,0 +1,233 @@
+//! Links over real sockets on loopback.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
+use std::time::{Duration, Instant};
+
+use keel_machine::{Link, Peer};
+use keel_net::{Dialer, Dialled, Endpoint, Inbox, LinkError, LinkEvent, Network, Refusal, Wan, random_key};
+use keel_proof::{Administrators, ClusterId, Directory, Epoch, Hash, Layout, Role, SecretKey};
+use keel_proof::{Server, ServerId, Site, SiteId, Time};
+use keel_wire::reply::{Declined, Reply};
+use keel_wire::{Lane, Message, Tag};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
+
+/// Four servers that are all listed at one address, where the first listens.
+struct Cluster {
+    directory: Arc<Directory>,
+    keys: Vec<SecretKey>,
+}
+
+/// Sends a client's messages back, and passes on those of servers.
+struct Echo {
+    network: Arc<Network>,
+    from_servers: UnboundedSender<(Peer, Message)>,
+}
+
+impl Inbox for Echo {
+    async fn deliver(&self, from: Peer, message: Message, _: usize) {
+        match from {
+            Peer::Client(_) => drop(self.network.send(from, &message)),
+            Peer::Server(_) => drop(self.from_servers.send((from, message))),
+        }
+    }
+
+    fn gone(&self, _: Link) {}
+}
+
+impl Cluster {
+    fn new() -> (Self, TcpListener) {
+        let listener = keel_net::listen("127.0.0.1:0").unwrap();
+        let keys: Vec<_> = (0..4).map(|_| random_key()).collect();
+        let site = |id: u16| Site { id: SiteId(id), name: id.to_string(), round_trips_ms: vec![] };
+        let server = |id: u16| Server {
+            id: ServerId(id.into()),
+            name: id.to_string(),
+            site: SiteId(id),
+            role: Role::Primary,
+            address: listener.local_addr().unwrap().to_string(),
+            identity: keys[usize::from(id)].public(),
+        };
+        let layout = Layout {
+            name: "test".into(),
+            time: Time(0),
+            administrators: Administrators { keys: [random_key().public()].into(), threshold: 1 },
+            sites: (0..4).map(site).collect(),
+            servers: (0..4).map(server).collect(),
+            voting: (0..4).map(|id| (ServerId(id), random_key().public())).collect(),
+        };
+        (Self { directory: Arc::new(Directory::new(layout.found().unwrap()).unwrap()), keys }, listener)
+    }
+
+    fn server(&self, id: u32) -> &Server {
+        &self.directory.servers[&ServerId(id)]
+    }
+
+    fn network(&self, id: u32, wan: Option<Arc<dyn Wan>>) -> Arc<Network> {
+        let endpoint = Endpoint::server(self.directory.cluster, &self.keys[id as usize], self.server(id));
+        Arc::new(Network::new(endpoint, self.directory.clone(), wan))
+    }
+
+    fn serve(
+        &self,
+        listener: TcpListener,
+        wan: Option<Arc<dyn Wan>>,
+    ) -> (Arc<Network>, UnboundedReceiver<(Peer, Message)>) {
+        let (network, (from_servers, received)) = (self.network(0, wan), unbounded_channel());
+        network.serve(listener, Arc::new(Echo { network: network.clone(), from_servers }));
+        (network, received)
+    }
+
+    fn client(&self) -> Caller {
+        Caller::new(&Endpoint::client(self.directory.cluster, &random_key(), SiteId(1)), self.server(0))
+    }
+}
+
+struct Caller {
+    link: Dialled,
+    events: UnboundedReceiver<LinkEvent>,
+}
+
+impl Caller {
+    fn new(from: &Endpoint, to: &Server) -> Self {
+        let (sender, events) = unbounded_channel();
+        Self { link: from.link(to, Lane::Batches, move |event| drop(sender.send(event))), events }
+    }
+
+    async fn next(&mut self) -> Result<Message, LinkError> {
+        loop {
+            match tokio::time::timeout(Duration::from_secs(30), self.events.recv()).await.unwrap().unwrap() {
+                LinkEvent::Up => {}
+                LinkEvent::Message(message) => return Ok(message),
+                LinkEvent::Down(error) => return Err(error),
+            }
+        }
+    }
+
+    async fn ask(&mut self, tag: u64) -> Result<Message, LinkError> {
+        self.link.send(&message(tag, 0));
+        self.next().await
+    }
+}
+
+fn message(tag: u64, bytes: usize) -> Message {
+    Message::Reply(Tag(tag), Reply::Declined(Declined::Invalid(Epoch(0), "x".repeat(bytes))))
+}
+
+#[tokio::test]
+async fn messages_of_any_size_come_back_whole_and_in_order() {
+    for wan in [None, Some(Arc::new(Far::default()) as Arc<dyn Wan>)] {
+        let (cluster, listener) = Cluster::new();
+        let (network, _) = cluster.serve(listener, wan);
+        let mut client = cluster.client();
+        let sent: Vec<_> =
+            (0..2000).map(|tag| message(tag, if tag % 500 == 7 { 3 << 20 } else { 100 })).collect();
+        assert!(sent.iter().all(|message| client.link.send(message)));
+        for message in sent {
+            assert!(client.next().await == Ok(message));
+        }
+        assert!(network.meter().received() > 12 << 20);
+    }
+}
+
+#[tokio::test]
+async fn a_server_is_known_by_its_key() {
+    let (cluster, listener) = Cluster::new();
+    let (_network, mut received) = cluster.serve(listener, None);
+    let sender = cluster.network(2, None);
+    sender.send(Peer::Server(ServerId(0)), &message(1, 0));
+    assert_eq!(received.recv().await, Some((Peer::Server(ServerId(2)), message(1, 0))));
+
+    let impostor = Endpoint::server(cluster.directory.cluster, &cluster.keys[3], cluster.server(2));
+    let refused = Caller::new(&impostor, cluster.server(0)).ask(2).await;
+    assert_eq!(refused, Err(Refusal::Stranger(ServerId(2)).into()));
+    assert!(received.is_empty());
+}
+
+#[tokio::test]
+async fn a_dialer_is_told_what_is_wrong() {
+    let (cluster, listener) = Cluster::new();
+    let (network, _) = cluster.serve(listener, None);
+    let ours = Endpoint::client(cluster.directory.cluster, &random_key(), SiteId(0));
+    assert_eq!(Caller::new(&ours, cluster.server(1)).ask(1).await, Err(LinkError::WrongKey));
+
+    let foreign = Endpoint::client(ClusterId(Hash::default()), &random_key(), SiteId(0));
+    let refused = Caller::new(&foreign, cluster.server(0)).ask(1).await;
+    assert_eq!(refused, Err(Refusal::Cluster(cluster.directory.cluster).into()));
+
+    network.limit_clients(0);
+    assert_eq!(cluster.client().ask(1).await, Err(Refusal::Full.into()));
+}
+
+#[tokio::test]
+async fn a_link_reports_that_it_is_down_and_comes_back() {
+    let (cluster, listener) = Cluster::new();
+    drop(listener);
+    let mut client = cluster.client();
+    assert_eq!(client.ask(1).await, Err(LinkError::NotListening));
+    assert!(client.link.is_down());
+
+    let _server = cluster.serve(keel_net::listen(&cluster.server(0).address).unwrap(), None);
+    while client.ask(1).await.is_err() {}
+    assert!(!client.link.is_down());
+}
+
+#[tokio::test]
+async fn garbage_and_silent_connections_keep_nobody_out() {
+    let (cluster, listener) = Cluster::new();
+    let _server = cluster.serve(listener, None);
+    let address = &cluster.server(0).address;
+    let mut garbage = TcpStream::connect(address).await.unwrap();
+    garbage.write_all(b"GET / HTTP/1.1\r\n\r\n").await.unwrap();
+    let _closed = garbage.read_to_end(&mut Vec::new()).await;
+    let mut silent = Vec::new();
+    for _ in 0..100 {
+        silent.push(TcpStream::connect(address).await.unwrap());
+    }
+    assert_eq!(cluster.client().ask(1).await, Ok(message(1, 0)));
+}
+
+#[derive(Default)]
+struct Far {
+    cut: AtomicBool,
+    lost: AtomicUsize,
+}
+
+const ONE_WAY: Duration = Duration::from_millis(15);
+
+impl Wan for Far {
+    fn delay(&self, dialer: Dialer) -> Option<Duration> {
+        assert_eq!(dialer, Dialer { site: SiteId(1), server: None });
+        let cut = self.cut.load(SeqCst);
+        self.lost.fetch_add(cut.into(), SeqCst);
+        (!cut).then_some(ONE_WAY)
+    }
+}
+
+#[tokio::test]
+async fn the_wide_area_is_never_early_and_loses_what_is_cut_off() {
+    let (cluster, listener) = Cluster::new();
+    let far = Arc::new(Far::default());
+    let _server = cluster.serve(listener, Some(far.clone()));
+    let mut client = cluster.client();
+    let mut round_trips = Vec::new();
+    for tag in 0..21 {
+        let start = Instant::now();
+        assert_eq!(client.ask(tag).await, Ok(message(tag, 0)));
+        round_trips.push(start.elapsed());
+    }
+    assert!(round_trips[0] >= 6 * ONE_WAY, "the first pays for the handshakes");
+    round_trips.sort();
+    assert!(round_trips[0] >= 2 * ONE_WAY);
+    println!("median round trip: {:?} for {:?}", round_trips[10], 2 * ONE_WAY);
+
+    far.cut.store(true, SeqCst);
+    client.link.send(&message(100, 0));
+    while far.lost.load(SeqCst) == 0 {
+        tokio::time::sleep(Duration::from_millis(1)).await;
+    }
+    far.cut.store(false, SeqCst);
+    assert_eq!(client.ask(101).await, Ok(message(101, 0)));
+}
