@@ -98,6 +98,14 @@ impl Profile {
         &self.folder
     }
 
+    pub fn key(&self) -> &SecretKey {
+        &self.key
+    }
+
+    pub fn site(&self) -> SiteId {
+        self.site
+    }
+
     /// The same user, working from another site.
     pub fn at(self, site: SiteId) -> Self {
         Self { site, ..self }

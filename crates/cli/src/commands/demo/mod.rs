@@ -1,0 +1,101 @@
+//! `keel demo`: a whole cluster on this machine, with nothing left out and nothing left behind.
+
+mod founding;
+mod processes;
+mod tour;
+
+use std::ffi::OsString;
+use std::os::unix::process::ExitStatusExt;
+use std::path::{Path, PathBuf};
+use std::process::ExitCode;
+use std::{env, io, iter};
+
+use anyhow::{Context, Result, bail};
+use keel_client::HOME_VARIABLE;
+use tokio::signal::unix::{Signal, SignalKind, signal};
+
+use self::founding::Demo;
+use self::processes::{Scratch, Servers};
+
+/// What a shell reports for a process that a signal ended, less the signal's number.
+const SIGNALLED: i32 = 128;
+
+/// Run a cluster of eight sites on this machine, until Ctrl-C.
+#[derive(clap::Args)]
+pub struct Args {
+    /// Keep the cluster's data in this folder, and resume the cluster if it is there already.
+    #[arg(long)]
+    dir: Option<PathBuf>,
+    /// Run this, with `keel` set up to reach the cluster. Then stop, and exit with its code.
+    #[arg(last = true)]
+    command: Vec<OsString>,
+}
+
+pub fn run(args: &Args) -> Result<ExitCode> {
+    tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
+        let mut stop = Stop::listen()?;
+        let scratch = args.dir.is_none().then(Scratch::new).transpose()?;
+        let folder = args.dir.as_deref().or(scratch.as_ref().map(Scratch::path)).expect("one or the other");
+        let demo = Demo::open(folder)?;
+        let mut servers = Servers::start(&demo, scratch.as_ref())?;
+        let code = tokio::select! {
+            code = show(args, &demo, &mut servers) => code,
+            signal = stop.signalled() => Ok(if args.command.is_empty() { 0 } else { SIGNALLED + signal }),
+        };
+        servers.stop().await;
+        code.map(|code| ExitCode::from(code as u8))
+    })
+}
+
+async fn show(args: &Args, demo: &Demo, servers: &mut Servers) -> Result<i32> {
+    let story = tokio::select! {
+        story = tour::take(demo) => story?,
+        stopped = servers.next_stopped() => bail!("{stopped}"),
+    };
+    let report = async {
+        loop {
+            eprintln!("keel: {}", servers.next_stopped().await);
+        }
+    };
+    let Some((program, arguments)) = args.command.split_first() else {
+        println!("{story}\n{}", tour::what_next(demo, &own_folder()?));
+        return report.await;
+    };
+    tokio::select! {
+        code = run_command(program, arguments, demo) => code,
+        never = report => never,
+    }
+}
+
+async fn run_command(program: &OsString, arguments: &[OsString], demo: &Demo) -> Result<i32> {
+    let path = env::var_os("PATH").unwrap_or_default();
+    let path = env::join_paths(iter::once(own_folder()?).chain(env::split_paths(&path)))?;
+    let mut command = tokio::process::Command::new(program);
+    command.args(arguments).env("PATH", path).env(HOME_VARIABLE, demo.profile.folder()).kill_on_drop(true);
+    let status = command.status().await.with_context(|| format!("cannot run {}", program.display()))?;
+    Ok(status.code().unwrap_or_else(|| SIGNALLED + status.signal().unwrap_or_default()))
+}
+
+/// Where this `keel` is.
+fn own_folder() -> io::Result<PathBuf> {
+    Ok(env::current_exe()?.parent().map(Path::to_owned).unwrap_or_default())
+}
+
+/// The signals that ask a program to stop.
+struct Stop([Signal; 3]);
+
+impl Stop {
+    const KINDS: [SignalKind; 3] = [SignalKind::interrupt(), SignalKind::terminate(), SignalKind::hangup()];
+
+    fn listen() -> io::Result<Self> {
+        let [a, b, c] = Self::KINDS.map(signal);
+        Ok(Self([a?, b?, c?]))
+    }
+
+    /// Gives the signal's number.
+    async fn signalled(&mut self) -> i32 {
+        let [a, b, c] = &mut self.0;
+        let which = tokio::select! { _ = a.recv() => 0, _ = b.recv() => 1, _ = c.recv() => 2 };
+        Self::KINDS[which].as_raw_value()
+    }
+}

@@ -1,0 +1,98 @@
+//! The demo's first steps, through the same client that any user has. A resumed demo skips what is done.
+
+use std::path::Path;
+
+use anyhow::{Context, Result};
+use keel_client::{Certified, HOME_VARIABLE, Pick, Recency, User, WHOLE};
+use keel_proof::catalog::{self, Record};
+use keel_proof::{Command, Condition, Directory, Key, Order, Outcome, Role, ServerId, VersionNumber};
+
+use super::founding::Demo;
+
+const PROJECT: &str = "demo";
+const FAULTS: u8 = 2;
+const PATH: &str = "hello.txt";
+const TEXT: &str = "Hello from Keel.\n";
+
+/// Where the file is read back.
+const FAR_SITE: &str = "tokyo";
+
+/// Makes the user and the project, saves a file and reads it back. Tells what happened.
+pub async fn take(demo: &Demo) -> Result<String> {
+    let directory = demo.profile.directory();
+    let user = demo.profile.connect()?;
+    enrol(demo, &user).await.context("cannot enrol the demo's user")?;
+    let project = user.create_project(PROJECT, user.client().site(), FAULTS).await;
+    let key = Key::new(project.context("cannot create the demo's project")?.id, PATH);
+    let saved = user.save(&key, TEXT.into(), Condition::Absent).await.context("cannot save a file")?;
+    demo.profile.remember(&user)?;
+
+    let far = directory.site_named(FAR_SITE).context("the cluster has lost a site")?;
+    let colleague = demo.profile.clone().at(far).connect()?;
+    let file =
+        colleague.read(&key, Pick::Latest, WHOLE, Recency::Fresh).await.context("cannot read it back")?;
+
+    let count = |role| directory.servers.values().filter(|server| server.role == role).count();
+    let (sites, primaries, secondaries) =
+        (directory.sites.len(), count(Role::Primary), count(Role::Secondary));
+    Ok(format!(
+        "Keel is running at {sites} sites: {primaries} primaries and {secondaries} secondaries, each a process.\n\n\
+         {}\n\
+         Read it back at {FAR_SITE}: {} bytes from {}, verified against the ring's signatures.\n",
+        describe_save(directory, &saved)?,
+        file.bytes.len(),
+        directory.servers[&file.server].name,
+    ))
+}
+
+async fn enrol(demo: &Demo, user: &User) -> Result<()> {
+    if user.enrolment(Recency::Fresh).await?.is_none() {
+        let record = Record::User(catalog::User { key: user.key(), name: "you".into(), revoked: false });
+        let order =
+            Order::new(demo.profile.directory().cluster, Command::Publish(vec![(VersionNumber(0), record)]));
+        user.order(order.signed_by(demo.profile.key())).await?.saved()?;
+    }
+    Ok(())
+}
+
+fn describe_save(directory: &Directory, saved: &Certified<Outcome>) -> Result<String> {
+    let what = match saved.value {
+        Outcome::Conflict { latest, .. } => {
+            format!("keel://{PROJECT}/{PATH} is still there, at version {latest}")
+        }
+        _ => format!("Saved keel://{PROJECT}/{PATH} as version {}", saved.saved()?),
+    };
+    let site_of = |server: &ServerId| directory.sites[&directory.servers[server].site].name.as_str();
+    let signers: Vec<_> = saved.certificate.votes.iter().map(|(server, _)| site_of(server)).collect();
+    let members = directory.rings[&saved.certificate.head.ring].members.len();
+    Ok(format!(
+        "{what}.\nSigned by {} of its ring's {members} members: {}.",
+        signers.len(),
+        signers.join(", ")
+    ))
+}
+
+pub fn what_next(demo: &Demo, program_folder: &Path) -> String {
+    let directory = demo.profile.directory();
+    let home = directory.rings_for(demo.profile.site(), FAULTS)[0];
+    let leader = &directory.servers[&directory.rings[&home].members[0].server];
+    format!(
+        "In another terminal, try:\n\n  \
+         export {HOME_VARIABLE}={} PATH={}:\"$PATH\"\n  \
+         keel cat keel://{PROJECT}/{PATH}\n  \
+         kill -9 $(cat {})   # the ring's leader\n  \
+         keel cp /etc/hosts keel://{PROJECT}/{PATH}\n  \
+         keel log keel://{PROJECT}/{PATH}\n\n\
+         Ready. Press Ctrl-C to stop.",
+        quoted(demo.profile.folder()),
+        quoted(program_folder),
+        quoted(&demo.folder_of(leader).join(super::processes::PID)),
+    )
+}
+
+/// As a shell would want it typed.
+fn quoted(path: &Path) -> String {
+    let text = path.display().to_string();
+    let plain = text.chars().all(|letter| letter.is_ascii_alphanumeric() || "/._-".contains(letter));
+    if plain { text } else { format!("'{}'", text.replace('\'', r"'\''")) }
+}
