@@ -8,6 +8,9 @@ use serde::{Deserialize, Serialize};
 
 const GIB: u64 = 1 << 30;
 
+/// About what the connection of a quiet client takes.
+const CLIENT_BYTES: u64 = 32 * 1024;
+
 #[derive(Clone, Debug, PartialEq, Eq, Deserialize, Serialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Config {
@@ -19,7 +22,7 @@ pub struct Config {
     pub sync_ms: u64,
     /// Disk for cached content.
     pub cache_bytes: u64,
-    /// Sizes the queues and the caches in memory.
+    /// Sizes the queues and the caches in memory. 0 is 1 GiB for a primary and 256 MiB for a secondary.
     pub memory_bytes: u64,
     /// Threads for the network and for checking signatures. 0 chooses by role and by the machine.
     pub threads: usize,
@@ -27,7 +30,7 @@ pub struct Config {
 
 impl Default for Config {
     fn default() -> Self {
-        Self { listen: None, sign_ms: 0, sync_ms: 0, cache_bytes: 10 * GIB, memory_bytes: GIB, threads: 0 }
+        Self { listen: None, sign_ms: 0, sync_ms: 0, cache_bytes: 10 * GIB, memory_bytes: 0, threads: 0 }
     }
 }
 
@@ -51,7 +54,29 @@ impl Config {
     }
 
     /// For the messages that wait for one part, from servers or from clients.
-    pub(crate) fn queue_bytes(&self) -> usize {
-        usize::try_from(self.memory_bytes / 16).unwrap_or(usize::MAX)
+    pub(crate) fn queue_bytes(&self, role: Role) -> usize {
+        usize::try_from(self.memory(role) / 16).unwrap_or(usize::MAX)
+    }
+
+    /// A quarter of the open files is kept for the disk and for other servers.
+    pub(crate) fn most_clients(&self, role: Role, open_files: u64) -> usize {
+        usize::try_from((self.memory(role) / CLIENT_BYTES).min(open_files / 4 * 3)).unwrap_or(usize::MAX)
+    }
+
+    pub(crate) fn store(&self, role: Role) -> keel_store::Config {
+        keel_store::Config {
+            cache_bytes: self.cache_bytes,
+            memory_bytes: self.memory(role) / 8 * 3,
+            sync_delay: self.sync_time(),
+            ..keel_store::Config::new(role)
+        }
+    }
+
+    fn memory(&self, role: Role) -> u64 {
+        match (self.memory_bytes, role) {
+            (0, Role::Primary) => GIB,
+            (0, Role::Secondary) => GIB / 4,
+            (chosen, _) => chosen,
+        }
     }
 }

@@ -5,7 +5,7 @@ use std::thread;
 
 use keel_machine::{Context, Input, Machine, Notice, Now, Part, Recovered};
 use keel_net::{Endpoint, Network, Wan};
-use keel_proof::{Directory, Role, Verifier};
+use keel_proof::{Role, Verifier};
 use keel_store::{Completion, Store};
 use tokio::runtime::{self, Runtime};
 
@@ -15,10 +15,7 @@ use crate::mailbox::Mailboxes;
 use crate::process::{NETWORK_THREAD, raise_file_limit, report_panics};
 use crate::signer::Signer;
 use crate::world::World;
-use crate::{Config, Counters, Error, Folder};
-
-/// What one client's connection may cost before any pool is drawn on.
-const CLIENT_BYTES: u64 = 64 * 1024;
+use crate::{Counters, Error, Folder};
 
 pub type Wrap = Box<dyn Fn(Part, &Context, &Recovered, Box<dyn Machine>) -> Box<dyn Machine>>;
 pub type Observe = Arc<dyn Fn(&Notice) + Send + Sync>;
@@ -53,9 +50,11 @@ impl Server {
         report_panics(stop.clone());
 
         let verifier = Verifier::default();
-        let mailboxes = Arc::new(Mailboxes::new(parts(me.role), config.queue_bytes()));
+        let mailboxes = Arc::new(Mailboxes::new(parts(me.role), config.queue_bytes(me.role)));
         let report = completions(Arc::clone(&mailboxes), stop);
-        let (store, recovered) = open_store(folder, &config, me.role, &directory, &verifier, report)?;
+        let (store, recovered) =
+            Store::open(&folder.data(), &config.store(me.role), &directory, &verifier, report)?;
+        let store = Arc::new(store);
 
         let runtime = network_runtime(config.network_threads(me.role))?;
         let entered = runtime.enter();
@@ -64,8 +63,7 @@ impl Server {
             keel_net::listen(address).map_err(|error| Error::Listen { address: address.clone(), error })?;
         let endpoint = Endpoint::server(directory.cluster, &identity, &me);
         let network = Arc::new(Network::new(endpoint, Arc::clone(&directory), hooks.wan));
-        // A quarter of the files is kept for the disk and for other servers.
-        network.limit_clients((config.memory_bytes / CLIENT_BYTES).min(open_files / 4 * 3) as usize);
+        network.limit_clients(config.most_clients(me.role, open_files));
         drop(entered);
 
         let counters = Counters::new(Arc::clone(&network));
@@ -110,14 +108,15 @@ impl Server {
 
 fn parts(role: Role) -> &'static [Part] {
     match role {
-        Role::Primary => &[Part::Tree],
+        Role::Primary => &[Part::Ring, Part::Tree],
         Role::Secondary => &[Part::Tree],
     }
 }
 
 fn machine(part: Part, context: Context, recovered: &Recovered, now: Now) -> Box<dyn Machine> {
     match part {
-        Part::Ring | Part::Tree | Part::Depot => Box::new(keel_tree::Holder::new(context, recovered, now)),
+        Part::Ring => Box::new(keel_ring::Primary::new(context, recovered, now)),
+        Part::Tree | Part::Depot => Box::new(keel_tree::Holder::new(context, recovered, now)),
     }
 }
 
@@ -139,21 +138,6 @@ fn start_parts(
         thread.spawn(move || drive(part, machine, &world, clock)).map_err(Error::Thread)?;
     }
     Ok(())
-}
-
-fn open_store(
-    folder: &Folder,
-    config: &Config,
-    role: Role,
-    directory: &Directory,
-    verifier: &Verifier,
-    report: impl Fn(Completion) + Send + Sync + 'static,
-) -> Result<(Arc<Store>, Recovered), Error> {
-    let mut settings = keel_store::Config::new(role);
-    settings.cache_bytes = config.cache_bytes;
-    settings.sync_delay = config.sync_time();
-    let (store, recovered) = Store::open(&folder.data(), &settings, directory, verifier, report)?;
-    Ok((Arc::new(store), recovered))
 }
 
 fn completions(mailboxes: Arc<Mailboxes>, stop: mpsc::Sender<Error>) -> impl Fn(Completion) + Send + Sync {
