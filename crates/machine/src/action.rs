@@ -1,7 +1,7 @@
 //! What a machine asks of the world. Its actions are started in order, and none blocks it.
 
 use keel_proof::content::ChunkId;
-use keel_proof::{Blob, Hash, RingId, SecretKey, ServerId};
+use keel_proof::{Blob, Hash, RingId, SecretKey, ServerId, Time};
 use keel_wire::Message;
 
 use crate::{Event, Notice, Part, Peer, Snapshot};
@@ -40,6 +40,11 @@ pub enum Write {
     Forget,
     /// Content to keep for good. The writer has checked its hash.
     Chunk(ChunkId, Blob),
+    /// A kept chunk may not be discarded until a head stamped later than this. A lease never shortens.
+    /// Once it is synced so is the chunk, whichever part wrote it.
+    Lease(ChunkId, Time),
+    /// Frees a kept chunk's space, unless it is leased until this time or later.
+    Discard(ChunkId, Time),
     /// Content that may be evicted. The writer has checked its hash.
     Cache(ChunkId, Blob),
     /// Encoded nodes of a ring's Merkle map, copied from a peer, children before parents.

@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use keel_proof::content::ChunkId;
 use keel_proof::map::NodeSource;
-use keel_proof::{Blob, Directory, Hash, PublicKey, RingId, SecretKey, ServerId, Signature, Verifier};
+use keel_proof::{Blob, Directory, Hash, PublicKey, RingId, SecretKey, ServerId, Signature, Time, Verifier};
 use keel_wire::Message;
 
 pub use action::{Action, Ticket, Write};
@@ -99,11 +99,25 @@ pub trait Disk: Send + Sync {
     /// Checked against its hash. A damaged chunk is forgotten, and is `None`.
     fn chunk(&self, id: &ChunkId) -> Option<Blob>;
 
-    /// Whether the chunk is kept for good, rather than cached. It is not read.
-    fn keeps(&self, id: &ChunkId) -> bool;
+    /// `None` unless the chunk is kept for good, rather than cached. It is not read.
+    fn kept(&self, id: &ChunkId) -> Option<Kept>;
+
+    fn keeps(&self, id: &ChunkId) -> bool {
+        self.kept(id).is_some()
+    }
+
+    /// The next kept chunks, in order. The most recently written may be left out.
+    fn kept_after(&self, after: Option<ChunkId>, limit: usize) -> Vec<(ChunkId, Kept)>;
 
     /// Whether so little space is left that new content should be declined.
     fn nearly_full(&self) -> bool;
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Kept {
+    pub size: u64,
+    /// `None` for a chunk that the depot never handled.
+    pub lease: Option<Time>,
 }
 
 impl Part {

@@ -61,6 +61,16 @@ impl KeyRange {
     pub fn contains(&self, key: &Key) -> bool {
         self.start <= *key && *key < self.end
     }
+
+    /// Whether some of the project's files could be in this range.
+    pub fn meets(&self, project: ProjectId) -> bool {
+        self.start.project <= project && Key::new(project, "") < self.end
+    }
+
+    /// Whether all of them are.
+    pub fn encloses(&self, project: ProjectId) -> bool {
+        self.start <= Key::new(project, "") && project < self.end.project
+    }
 }
 
 impl Committee {

@@ -1,6 +1,7 @@
 //! What every part of the store asks of the file system. All syncs go through here.
 
 use std::fs::{self, File};
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 use std::{io, thread};
@@ -37,6 +38,19 @@ impl Device {
 pub fn nearly_full(folder: &Path) -> bool {
     rustix::fs::statvfs(folder)
         .is_ok_and(|disk| disk.f_bavail < (RESERVE_BYTES / disk.f_frsize.max(1)).min(disk.f_blocks / 10))
+}
+
+/// Gives a stretch of a file back to the file system. It then reads as zeros.
+#[cfg(target_os = "linux")]
+pub fn punch(path: &Path, range: Range<u64>) -> io::Result<()> {
+    use rustix::fs::{FallocateFlags as Flags, fallocate};
+    let file = File::options().write(true).open(path)?;
+    Ok(fallocate(file, Flags::PUNCH_HOLE | Flags::KEEP_SIZE, range.start, range.end - range.start)?)
+}
+
+#[cfg(not(target_os = "linux"))]
+pub fn punch(_: &Path, _: Range<u64>) -> io::Result<()> {
+    Err(io::ErrorKind::Unsupported.into())
 }
 
 /// Whether a failed read means that the data is gone, as opposed to, say, a lack of permission.

@@ -4,6 +4,7 @@
 //! copied from peers. So a damaged entry is "not found", and is written again. An index that no longer
 //! opens, or that stopped the server and then fails a full read, is set aside.
 
+use std::ops::Bound::Excluded;
 use std::panic::{self, AssertUnwindSafe};
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -31,6 +32,8 @@ pub enum Table {
     Checkpoints,
     /// The nodes that each checkpoint made obsolete, until they are deleted.
     Obsolete,
+    /// Until when each chunk that the depot handled may not be discarded.
+    Leases,
 }
 
 /// Clones share one index.
@@ -100,7 +103,17 @@ impl Index {
         &self,
         table: Table,
     ) -> impl Iterator<Item = (K, V)> {
-        let entries = self.keyspace(table).prefix(encode(&table));
+        self.after(table, None::<()>)
+    }
+
+    /// In the order of the keys' bytes.
+    pub fn after<K: BorshDeserialize, V: BorshDeserialize>(
+        &self,
+        table: Table,
+        key: Option<impl BorshSerialize>,
+    ) -> impl Iterator<Item = (K, V)> {
+        let start = key.map_or(encode(&table), |key| encode(&(table, key)));
+        let entries = self.keyspace(table).range((Excluded(start), Excluded(vec![table as u8 + 1])));
         entries
             .map_while(|entry| entry.into_inner().ok())
             .filter_map(|(key, value)| borsh::from_slice(&key[1..]).ok().zip(borsh::from_slice(&value).ok()))

@@ -12,7 +12,7 @@ use keel_proof::Blob;
 use keel_proof::content::ChunkId;
 
 use crate::background::Chore;
-use crate::chunks::Packer;
+use crate::chunks::{Packer, Place};
 use crate::log::{Folder, Log};
 use crate::queue::Queue;
 use crate::syncer::Syncer;
@@ -23,6 +23,8 @@ const UNSYNCED_BYTES: usize = 4 << 20;
 
 pub enum Job {
     Write(Write),
+    /// The place of a chunk that was discarded.
+    Free(Place),
     Sync(Ticket),
     Checkpoint(Ticket, Vec<Snapshot>),
 }
@@ -48,7 +50,7 @@ pub fn weight(write: &Write) -> usize {
         + match write {
             Write::Record(bytes) | Write::Chunk(_, bytes) | Write::Cache(_, bytes) => bytes.len(),
             Write::Nodes(_, nodes) => nodes.iter().map(|(_, bytes)| bytes.len()).sum(),
-            Write::Mark | Write::Forget => 0,
+            Write::Mark | Write::Forget | Write::Lease(..) | Write::Discard(..) => 0,
         }
 }
 
@@ -77,9 +79,11 @@ impl Lane {
     /// once may succeed the next time, having dropped the data.
     pub fn run(mut self, queue: &Queue<Job>) -> io::Result<()> {
         while let Some(jobs) = queue.take() {
+            let mut freed = Vec::new();
             for job in jobs {
                 match job {
                     Job::Write(write) => self.write(write)?,
+                    Job::Free(place) => freed.push(place),
                     Job::Sync(ticket) => self.ticket = Some(ticket),
                     Job::Checkpoint(ticket, snapshots) => {
                         self.checkpoints.push(Chore::Checkpoint(self.part, ticket, snapshots));
@@ -93,6 +97,9 @@ impl Lane {
                 self.commit()?;
             }
             self.packer.flush()?;
+            if !freed.is_empty() {
+                self.shared.kept.free(&freed)?;
+            }
             if !self.cached.is_empty() {
                 self.shared.cache.admit(&std::mem::take(&mut self.cached));
             }
@@ -112,6 +119,8 @@ impl Lane {
                 self.log.iter_mut().for_each(|(log, _)| log.accompany(id));
                 self.packer.append(id, &bytes)?;
             }
+            Write::Lease(id, _) => self.packer.adopt(id)?,
+            Write::Discard(..) => {}
             Write::Cache(id, bytes) => self.cached.push((id, bytes)),
             Write::Nodes(ring, nodes) => {
                 self.unsynced_nodes = true;
@@ -135,7 +144,9 @@ impl Lane {
             (Some(pack), None) => self.shared.device.sync(&pack)?,
             (None, None) => {}
         }
-        if std::mem::take(&mut self.unsynced_nodes) {
+        // The depot's leases are in the index, and may be from before a restart.
+        let leases = self.part == Part::Depot && self.ticket.is_some();
+        if std::mem::take(&mut self.unsynced_nodes) || leases {
             self.shared.index.sync()?;
         }
         self.unsynced_bytes = 0;

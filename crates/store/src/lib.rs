@@ -129,6 +129,13 @@ impl Store {
                 self.shared.cache.queue(*id, bytes.clone());
             }
             Write::Nodes(ring, nodes) => self.shared.nodes.queue(*ring, nodes),
+            Write::Lease(id, until) => self.or_fail(self.shared.kept.lease(id, *until)),
+            Write::Discard(id, time) => {
+                if let Some(place) = self.or_fail(self.shared.kept.discard(id, *time)) {
+                    self.hot.remove(id);
+                    queue.push(Job::Free(place), 0, true);
+                }
+            }
             Write::Record(_) | Write::Mark | Write::Forget => {}
         }
         let weight = lane::weight(&write);
@@ -141,6 +148,15 @@ impl Store {
 
     pub fn checkpoint(&self, part: Part, ticket: Ticket, snapshots: Vec<Snapshot>) {
         self.queue(part).push(Job::Checkpoint(ticket, snapshots), 0, true);
+    }
+
+    /// For the depot's changes to the index, which are made at once so that it reads its own writes.
+    fn or_fail<T: Default>(&self, result: io::Result<T>) -> T {
+        result.unwrap_or_else(|error| {
+            self.queue(Part::Depot).close();
+            (self.shared.report)(Completion::Failed(Error::at(&self.shared.folder, error)));
+            T::default()
+        })
     }
 
     fn queue(&self, part: Part) -> &Queue<Job> {
@@ -196,8 +212,16 @@ impl Disk for Store {
         })
     }
 
+    fn kept(&self, id: &ChunkId) -> Option<keel_machine::Kept> {
+        self.shared.kept.describe(id)
+    }
+
     fn keeps(&self, id: &ChunkId) -> bool {
-        self.shared.kept.contains(id)
+        self.shared.kept.size(id).is_some()
+    }
+
+    fn kept_after(&self, after: Option<ChunkId>, limit: usize) -> Vec<(ChunkId, keel_machine::Kept)> {
+        self.shared.kept.list(after, limit)
     }
 
     fn nearly_full(&self) -> bool {

@@ -1,12 +1,70 @@
 //! Messages to the part of a primary that takes in large content and gives receipts for it.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use keel_proof::content::ChunkId;
-use keel_proof::{Blob, Pass, RingId};
+use keel_proof::content::{ChunkId, Content};
+use keel_proof::{Blob, Hash, Pass, ProjectId, RingId, ServerId};
 
-use crate::Tag;
+use crate::{Lane, Tag};
+
+/// The most hashes in one offer.
+pub const OFFER_HASHES: usize = 256;
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum ToDepot {
-    Put { tag: Tag, pass: Pass, ring: RingId, chunk: ChunkId, bytes: Blob },
+    /// From a client, which must be one of the project's writers.
+    Upload(Uploader, Step),
+    /// From another member of the ring.
+    Member { ring: RingId, chunk: ChunkId, message: Transfer },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Uploader {
+    pub tag: Tag,
+    pub pass: Pass,
+    pub ring: RingId,
+    pub project: ProjectId,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Step {
+    /// Which of these chunks do you hold? Answered by `Stock`. With a source, fetch the others, from
+    /// that member if it will, and tell of each as it arrives.
+    Offer { hashes: Vec<Hash>, source: Option<ServerId> },
+    /// Keep this chunk, and push it along these relays. Answered by `Stock`.
+    Put { bytes: Blob, relays: Vec<Relay> },
+    /// Answered by a receipt, once every chunk has arrived and is synced.
+    Claim { content: Content, source: Option<ServerId> },
+}
+
+/// One hop of the way that the client chose for its bytes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Relay {
+    pub from: ServerId,
+    pub to: ServerId,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Transfer {
+    /// Unasked, with the relays that are still to be made.
+    Push {
+        bytes: Blob,
+        relays: Vec<Relay>,
+    },
+    /// With `wait`, a member that is itself about to get the chunk answers when it has.
+    Want {
+        wait: bool,
+    },
+    Here(Blob),
+    Lack,
+}
+
+impl ToDepot {
+    /// What steers the content does not queue behind it.
+    pub fn lane(&self) -> Lane {
+        match self {
+            Self::Upload(_, Step::Put { .. })
+            | Self::Member { message: Transfer::Push { .. } | Transfer::Here(_), .. } => Lane::Bulk,
+            Self::Upload(..) | Self::Member { .. } => Lane::Batches,
+        }
+    }
 }

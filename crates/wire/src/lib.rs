@@ -41,7 +41,7 @@ impl Message {
         match self {
             Self::Ring(message) => message.lane(),
             Self::Tree(message) => message.lane(),
-            Self::Depot(_) => Lane::Bulk,
+            Self::Depot(message) => message.lane(),
             Self::Reply(..) => Lane::Batches,
         }
     }

@@ -2,7 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use keel_proof::content::Slice;
-use keel_proof::{Answer, Epoch, Freshness, Head, Proof, Receipt, Seal, Succession, Time, View};
+use keel_proof::{Answer, Epoch, Freshness, Hash, Head, Proof, Receipt, Seal, Succession, Time, View};
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Reply {
@@ -25,6 +25,11 @@ pub enum Reply {
         freshness: Option<Freshness>,
     },
     Slice(Slice),
+    /// Which of an upload's chunks the sender holds, and which it does not. It may not have synced them.
+    Stock {
+        held: Vec<Hash>,
+        lacking: Vec<Hash>,
+    },
     Receipt(Receipt),
     Declined(Declined),
 }
@@ -45,6 +50,8 @@ pub enum Declined {
     NoContent,
     #[error("is out of disk space")]
     Full,
+    #[error("says that you may not write to this project")]
+    NotWriter,
     /// With the epoch that it judged in.
     #[error("says that the request is invalid: {1}")]
     Invalid(Epoch, String),

@@ -10,8 +10,8 @@ use std::mem;
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use keel_proof::Blob;
 use keel_proof::content::ChunkId;
+use keel_proof::{Blob, Hash, ProjectId, Time};
 use parking_lot::Mutex;
 
 use super::pack::{self, Place, Writer};
@@ -60,6 +60,13 @@ pub struct Packer {
     synced: usize,
 }
 
+/// Sorts as the id does.
+type Key = ([u8; 16], Hash);
+
+fn key(id: &ChunkId) -> Key {
+    (id.project.0.to_be_bytes(), id.hash)
+}
+
 impl Kept {
     pub fn open(folder: PathBuf, device: Device, index: Index) -> io::Result<Self> {
         fs::create_dir_all(&folder)?;
@@ -92,9 +99,60 @@ impl Kept {
         self.unindexed.lock().entry(id).or_insert(Unindexed::Queued(bytes));
     }
 
-    pub fn contains(&self, id: &ChunkId) -> bool {
-        let unindexed = self.unindexed.lock().contains_key(id);
-        unindexed || self.indexed(id).is_some()
+    pub fn size(&self, id: &ChunkId) -> Option<u64> {
+        let unindexed = self.unindexed.lock().get(id).cloned();
+        match unindexed {
+            Some(Unindexed::Queued(bytes)) => Some(bytes.len() as u64),
+            Some(Unindexed::Placed(place)) => Some(place.size.into()),
+            None => Some(self.indexed(id)?.size.into()),
+        }
+    }
+
+    pub fn describe(&self, id: &ChunkId) -> Option<keel_machine::Kept> {
+        Some(keel_machine::Kept { size: self.size(id)?, lease: self.lease_of(id) })
+    }
+
+    /// Only those that are indexed.
+    pub fn list(&self, after: Option<ChunkId>, limit: usize) -> Vec<(ChunkId, keel_machine::Kept)> {
+        let places = self.index.after::<Key, Place>(Table::Chunks, after.as_ref().map(key));
+        let describe = |((project, hash), place): (Key, Place)| {
+            let id = ChunkId { project: ProjectId(u128::from_be_bytes(project)), hash };
+            (id, keel_machine::Kept { size: place.size.into(), lease: self.lease_of(&id) })
+        };
+        places.filter(|(_, place)| self.exists(*place)).take(limit).map(describe).collect()
+    }
+
+    /// It is durable after the index's next sync.
+    pub fn lease(&self, id: &ChunkId, until: Time) -> io::Result<()> {
+        if self.describe(id).is_none_or(|kept| kept.lease >= Some(until)) {
+            return Ok(());
+        }
+        let mut batch = self.index.batch();
+        batch.insert(Table::Leases, &key(id), &until);
+        batch.commit()
+    }
+
+    /// Forgets an indexed chunk whose lease ended before `time`. Returns the place to [`Self::free`].
+    pub fn discard(&self, id: &ChunkId, time: Time) -> io::Result<Option<Place>> {
+        let _indexing = self.indexing.lock();
+        let spared = self.unindexed.lock().contains_key(id) || self.lease_of(id) >= Some(time);
+        let Some(place) = self.indexed(id).filter(|_| !spared) else { return Ok(None) };
+        let mut batch = self.index.batch();
+        batch.remove(Table::Chunks, &key(id));
+        batch.remove(Table::Leases, &key(id));
+        batch.commit().map(|()| Some(place))
+    }
+
+    /// The index is synced first, or after a crash it could list a chunk that is a hole.
+    pub fn free(&self, places: &[Place]) -> io::Result<()> {
+        self.index.sync()?;
+        for place in places {
+            let range = u64::from(place.offset)..place.end();
+            if let Err(error) = device::punch(&device::numbered(&self.folder, place.pack), range) {
+                tracing::warn!("cannot free the space of a chunk in pack {}: {error}", place.pack);
+            }
+        }
+        Ok(())
     }
 
     pub fn read(&self, id: &ChunkId) -> Option<Blob> {
@@ -111,7 +169,7 @@ impl Kept {
         let mut batch = self.index.batch();
         chunks.sort_unstable_by_key(|(id, place)| (*id, u32::MAX - place.offset));
         chunks.dedup_by_key(|(id, _)| *id);
-        chunks.iter().for_each(|(id, place)| batch.insert(Table::Chunks, id, place));
+        chunks.iter().for_each(|(id, place)| batch.insert(Table::Chunks, &key(id), place));
         batch.insert(Table::Packs, &pack, &end);
         batch.commit()?;
         chunks.iter().for_each(|(id, place)| self.unplace(id, *place));
@@ -133,8 +191,16 @@ impl Kept {
     }
 
     fn indexed(&self, id: &ChunkId) -> Option<Place> {
-        let place: Place = self.index.get(Table::Chunks, id)?;
-        (place.end() <= *self.lengths.lock().get(&place.pack)?).then_some(place)
+        let place: Place = self.index.get(Table::Chunks, &key(id))?;
+        self.exists(place).then_some(place)
+    }
+
+    fn exists(&self, place: Place) -> bool {
+        self.lengths.lock().get(&place.pack).is_some_and(|length| place.end() <= *length)
+    }
+
+    fn lease_of(&self, id: &ChunkId) -> Option<Time> {
+        self.index.get(Table::Leases, &key(id))
     }
 
     fn read_at(&self, id: &ChunkId, place: Place) -> Option<Blob> {
@@ -154,7 +220,7 @@ impl Kept {
         self.unplace(id, place);
         if self.indexed(id) == Some(place) {
             let mut batch = self.index.batch();
-            batch.remove(Table::Chunks, id);
+            batch.remove(Table::Chunks, &key(id));
             // An index that cannot be written stops the server at its next checkpoint.
             batch.commit().ok();
         }
@@ -194,6 +260,16 @@ impl Packer {
             self.unindexed.push((id, writer.append(&id, bytes)?));
         }
         Ok(())
+    }
+
+    /// Makes our next sync cover a chunk that another part wrote, and may not have synced.
+    pub fn adopt(&mut self, id: ChunkId) -> io::Result<()> {
+        let is_ours = self.unindexed.iter().rev().any(|(ours, _)| *ours == id);
+        let is_unsafe = !is_ours && self.kept.unindexed.lock().contains_key(&id);
+        match is_unsafe.then(|| self.kept.read(&id)).flatten() {
+            Some(bytes) => self.append(id, &bytes),
+            None => Ok(()),
+        }
     }
 
     /// Hands what was appended to the kernel, and frees the queued copies. Returns the pack if it needs a sync.

@@ -9,6 +9,7 @@ use keel_proof::content::ChunkId;
 
 pub use cache::Cache;
 pub use kept::{Kept, Packed, Packer};
+pub use pack::Place;
 
 /// The chunks read or cached most often, in memory and checked already.
 pub type Hot = quick_cache::sync::Cache<ChunkId, Blob, BySize>;

@@ -1,0 +1,179 @@
+//! Comparing a ring's chunks with its versions: fetch what is missing, then collect what nothing needs.
+//!
+//! ⚠ A chunk is discarded only if its lease ended before the certified head at which the census began,
+//! and no version needs it. A save that rests on our receipt is stamped no later than the lease's end,
+//! so it is in that head's state. Our own clock plays no part.
+//!
+//! Chunks small enough to ride in a batch are never discarded, since a batch that is not yet certified
+//! may hold the same bytes.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use keel_machine::{Action, Instant, Notice, Snapshot, Write};
+use keel_proof::content::ChunkId;
+use keel_proof::limits::INLINE_BYTES;
+use keel_proof::state::Bookmark;
+use keel_proof::{Hash, RingId, Time};
+
+use crate::gather::{Failure, Gathering, Progress, Shift, Terms};
+use crate::yard::Yard;
+
+/// About 5,000 versions or chunks a second.
+const TICK: Duration = Duration::from_millis(50);
+const STEPS: usize = 256;
+
+const SOON: Duration = Duration::from_secs(1);
+const AFTER_FAILURE: Duration = Duration::from_secs(30);
+
+pub struct Census {
+    due: BTreeMap<RingId, Instant>,
+    /// One ring at a time.
+    pass: Option<Pass>,
+    next_tick: Instant,
+    salt: Hash,
+    rest: Duration,
+}
+
+struct Pass {
+    ring: RingId,
+    /// Of the certified head at which it began.
+    time: Time,
+    /// `None` once every version has been met.
+    bookmark: Option<Bookmark>,
+    gatherings: VecDeque<Gathering>,
+    needed: Needed,
+    /// Whether every chunk that a version needs was found. Otherwise `needed` may be short.
+    whole: bool,
+    swept_to: Option<ChunkId>,
+}
+
+/// A set of chunks, as 2^27 bits. It may hold some that were never put in, which only spares them
+/// until a pass with another salt.
+struct Needed {
+    salt: Hash,
+    pages: BTreeMap<[u8; 2], [u8; 256]>,
+}
+
+impl Census {
+    pub fn new(salt: Hash, rest: Duration) -> Self {
+        Self { due: BTreeMap::new(), pass: None, next_tick: Instant::default(), salt, rest }
+    }
+
+    /// For a ring with versions that we were never told of: a pass under way may have gone past them.
+    pub fn start_over(&mut self, now: Instant, ring: RingId) {
+        self.pass.take_if(|pass| pass.ring == ring);
+        self.schedule(ring, now + SOON);
+    }
+
+    /// For a ring in which some content could not be had, nor so leased.
+    pub fn retry(&mut self, now: Instant, ring: RingId) {
+        if let Some(pass) = self.pass.as_mut().filter(|pass| pass.ring == ring) {
+            pass.whole = false;
+        }
+        self.schedule(ring, now + AFTER_FAILURE.min(self.rest));
+    }
+
+    pub fn poll(&mut self, now: Instant, yard: &mut Yard, out: &mut Vec<Action>) {
+        if self.deadline().is_none_or(|at| now < at) {
+            return;
+        }
+        self.next_tick = now + TICK;
+        let Some(mut pass) = self.pass.take().or_else(|| self.begin(yard)) else { return };
+        let Some(snapshot) = yard.seats.get(pass.ring).cloned() else { return };
+        if pass.count(now, &snapshot, yard, out) || (pass.whole && pass.sweep(&snapshot, yard, out)) {
+            self.pass = Some(pass);
+        } else if pass.whole {
+            self.schedule(pass.ring, now + self.rest);
+        } else {
+            self.retry(now, pass.ring);
+        }
+    }
+
+    pub fn deadline(&self) -> Option<Instant> {
+        match self.pass {
+            Some(_) => Some(self.next_tick),
+            None => self.due.values().min().map(|due| self.next_tick.max(*due)),
+        }
+    }
+
+    fn schedule(&mut self, ring: RingId, at: Instant) {
+        self.due.entry(ring).and_modify(|due| *due = at.min(*due)).or_insert(at);
+    }
+
+    fn begin(&mut self, yard: &Yard) -> Option<Pass> {
+        let ring = *self.due.iter().min_by_key(|(_, due)| **due)?.0;
+        self.due.remove(&ring);
+        self.salt = Hash::of("keel/census/1", &self.salt);
+        Some(Pass {
+            ring,
+            time: yard.seats.time(ring)?,
+            bookmark: Some(Bookmark::default()),
+            gatherings: VecDeque::new(),
+            needed: Needed { salt: self.salt, pages: BTreeMap::new() },
+            whole: true,
+            swept_to: None,
+        })
+    }
+}
+
+impl Pass {
+    /// Gathers the next versions. False once there are no more.
+    fn count(&mut self, now: Instant, snapshot: &Snapshot, yard: &mut Yard, out: &mut Vec<Action>) -> bool {
+        if self.gatherings.is_empty() {
+            let Some(bookmark) = self.bookmark.take() else { return false };
+            let Ok((contents, next)) = snapshot.state.contents(&bookmark, STEPS / 2) else {
+                self.whole = false;
+                return false;
+            };
+            self.bookmark = next;
+            let gather =
+                |(project, content)| Gathering::new(self.ring, project, content, Terms::default()).ok();
+            self.gatherings.extend(contents.into_iter().filter_map(gather));
+        }
+        let mut shift = Shift::of(STEPS);
+        self.gatherings.retain_mut(|gathering| match gathering.advance(now, &mut shift, yard, out) {
+            Ok(progress) => progress != Progress::Complete,
+            Err(failure) => {
+                self.whole &= matches!(failure, Failure::Malformed(_));
+                false
+            }
+        });
+        shift.met.iter().for_each(|chunk| self.needed.insert(chunk));
+        true
+    }
+
+    /// Looks at the next chunks on the disk. False once there are no more.
+    fn sweep(&mut self, snapshot: &Snapshot, yard: &Yard, out: &mut Vec<Action>) -> bool {
+        let range = &snapshot.lineage.committee().range;
+        let start = ChunkId { project: range.start.project, hash: Hash::default() };
+        let page = yard.shelf.disk.kept_after(self.swept_to.or(Some(start)), STEPS);
+        for (chunk, kept) in &page {
+            let abandoned = kept.lease.is_some_and(|lease| lease < self.time) && !self.needed.contains(chunk);
+            // Another ring's versions may need the chunks of a project that the two rings share.
+            if abandoned && kept.size > INLINE_BYTES && range.encloses(chunk.project) {
+                out.push(Action::Write(Write::Discard(*chunk, self.time)));
+                out.push(Action::Notice(Notice::Rare(self.ring, "chunk collected")));
+            }
+        }
+        self.swept_to = page.last().map(|(chunk, _)| *chunk);
+        self.swept_to.is_some_and(|last| range.meets(last.project))
+    }
+}
+
+impl Needed {
+    fn insert(&mut self, chunk: &ChunkId) {
+        let (page, byte, bit) = self.place(chunk);
+        self.pages.entry(page).or_insert([0; 256])[byte] |= bit;
+    }
+
+    fn contains(&self, chunk: &ChunkId) -> bool {
+        let (page, byte, bit) = self.place(chunk);
+        self.pages.get(&page).is_some_and(|page| page[byte] & bit != 0)
+    }
+
+    fn place(&self, chunk: &ChunkId) -> ([u8; 2], usize, u8) {
+        let [a, b, byte, bit, ..] = Hash::of("keel/needed/1", &(self.salt, chunk)).0;
+        ([a, b], byte.into(), 1 << (bit % 8))
+    }
+}

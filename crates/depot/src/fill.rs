@@ -1,0 +1,80 @@
+//! Filling in the content of saves that were certified on other members' receipts.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use keel_machine::{Action, Instant, Snapshot};
+use keel_proof::content::Content;
+use keel_proof::{Block, Op, Outcome, ProjectId, RingId};
+
+use crate::gather::{Failure, Gathering, Progress, Shift, Terms};
+use crate::yard::Yard;
+
+const QUEUED: usize = 64 * 1024;
+const AT_ONCE: usize = 16;
+const TICK: Duration = Duration::from_millis(20);
+const STEPS: usize = 512;
+
+/// The upload may still be on its way to us.
+const GRACE: Duration = Duration::from_millis(250);
+
+#[derive(Default)]
+pub struct Fill {
+    queued: VecDeque<(RingId, ProjectId, Content)>,
+    gatherings: VecDeque<Gathering>,
+    next_tick: Instant,
+}
+
+impl Fill {
+    /// False if there was no room for all of it.
+    pub fn queue(&mut self, snapshot: &Snapshot, blocks: &[Arc<Block>]) -> bool {
+        let entries = blocks.iter().flat_map(|block| &block.batch.entries);
+        for request in entries.map(|entry| &entry.signed.request) {
+            let Op::Save { content, .. } = request.op else { continue };
+            // An outcome too old to be remembered may have been a save.
+            let unsaved =
+                |outcome| matches!(outcome, Ok(Some(outcome)) if !matches!(outcome, Outcome::Saved(_)));
+            if request.inline_content().is_some() || unsaved(snapshot.state.outcome(&request.request_key())) {
+                continue;
+            }
+            if self.queued.len() == QUEUED {
+                return false;
+            }
+            self.queued.push_back((snapshot.certificate.head.ring, request.key.project, content));
+        }
+        true
+    }
+
+    /// The rings in which something could not be had.
+    pub fn poll(&mut self, now: Instant, yard: &mut Yard, out: &mut Vec<Action>) -> Vec<RingId> {
+        let mut failed = Vec::new();
+        if self.deadline().is_none_or(|at| now < at) {
+            return failed;
+        }
+        self.next_tick = now + TICK;
+        let (mut shift, mut unfinished) = (Shift::of(STEPS), VecDeque::new());
+        while let Some(mut gathering) = self.gatherings.pop_front().or_else(|| {
+            (unfinished.len() < AT_ONCE && shift.steps > 0).then(|| self.begin(now, yard)).flatten()
+        }) {
+            match gathering.advance(now, &mut shift, yard, out) {
+                Ok(Progress::Complete) | Err(Failure::Malformed(_)) => {}
+                Ok(Progress::Waiting | Progress::OutOfSteps) => unfinished.push_back(gathering),
+                Err(_) => failed.push(gathering.ring),
+            }
+        }
+        self.gatherings = unfinished;
+        failed
+    }
+
+    pub fn deadline(&self) -> Option<Instant> {
+        (!self.queued.is_empty() || !self.gatherings.is_empty()).then_some(self.next_tick)
+    }
+
+    /// The lease keeps the chunks from a census that had passed this version's place before it was saved.
+    fn begin(&mut self, now: Instant, yard: &Yard) -> Option<Gathering> {
+        let (ring, project, content) = self.queued.pop_front()?;
+        let terms = Terms { lease: Some(yard.receipt_end(ring)), source: None, fetch_from: now + GRACE };
+        Gathering::new(ring, project, content, terms).ok()
+    }
+}

@@ -1,0 +1,138 @@
+//! Making sure that every chunk of some content is on the shelf, a bounded piece of work at a time.
+
+use keel_machine::{Action, Instant};
+use keel_proof::content::{ChunkId, Content, Need, Walk};
+use keel_proof::{Hash, Invalid, ProjectId, RingId, ServerId, Time};
+
+use crate::yard::Yard;
+
+/// The most chunks that one gathering waits for.
+const MISSING: usize = 64;
+
+pub struct Gathering {
+    pub ring: RingId,
+    project: ProjectId,
+    walk: Walk,
+    terms: Terms,
+    /// The chunks being fetched, each with the size that it must have. An index has none.
+    missing: Vec<(Hash, Option<u64>)>,
+}
+
+#[derive(Clone, Copy, Default)]
+pub struct Terms {
+    /// Every chunk is leased until then.
+    pub lease: Option<Time>,
+    pub source: Option<ServerId>,
+    /// Nothing is fetched earlier, since it may be on its way.
+    pub fetch_from: Instant,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Progress {
+    Complete,
+    /// For the fetcher.
+    Waiting,
+    OutOfSteps,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Failure {
+    /// No member gave us one of the chunks.
+    Unavailable,
+    Busy,
+    Full,
+    /// Its author's fault, and for good.
+    Malformed(Invalid),
+}
+
+/// The work that may still be done in this turn, and what it has met.
+pub struct Shift {
+    pub steps: usize,
+    pub met: Vec<ChunkId>,
+}
+
+impl Shift {
+    pub fn of(steps: usize) -> Self {
+        Self { steps, met: Vec::new() }
+    }
+}
+
+impl Gathering {
+    pub fn new(ring: RingId, project: ProjectId, content: Content, terms: Terms) -> Result<Self, Invalid> {
+        Ok(Self { ring, project, walk: Walk::distinct(content)?, terms, missing: Vec::new() })
+    }
+
+    pub fn advance(
+        &mut self,
+        now: Instant,
+        shift: &mut Shift,
+        yard: &mut Yard,
+        out: &mut Vec<Action>,
+    ) -> Result<Progress, Failure> {
+        for (hash, size) in std::mem::take(&mut self.missing) {
+            if yard.fetcher.wants(&self.id(hash)) {
+                self.missing.push((hash, size));
+            } else if !self.secure(hash, size, yard, out)? {
+                return Err(Failure::Unavailable);
+            }
+        }
+        while self.missing.len() < MISSING && !self.waits_for_index() {
+            if shift.steps == 0 {
+                return Ok(Progress::OutOfSteps);
+            }
+            shift.steps -= 1;
+            let (hash, size) = match self.walk.need() {
+                Some(Need::Data(piece)) => (piece.hash, Some(piece.size)),
+                Some(Need::Index(hash)) => (hash, None),
+                None => break,
+            };
+            shift.met.push(self.id(hash));
+            if !(self.secure(hash, size, yard, out)? && (size.is_some() || self.open(hash, yard)?)) {
+                self.fetch(now, hash, size, yard)?;
+            }
+        }
+        Ok(if self.missing.is_empty() { Progress::Complete } else { Progress::Waiting })
+    }
+
+    /// Whether the chunk is here. If so, it is leased.
+    fn secure(
+        &self,
+        hash: Hash,
+        size: Option<u64>,
+        yard: &Yard,
+        out: &mut Vec<Action>,
+    ) -> Result<bool, Failure> {
+        let found = match self.terms.lease {
+            Some(until) => yard.shelf.lease(self.id(hash), until, out),
+            None => yard.shelf.kept(&self.id(hash)).map(|kept| kept.size),
+        };
+        // Otherwise a reader would blame honest servers for slices that cannot verify.
+        if found.zip(size).is_some_and(|(found, size)| found != size) {
+            return Err(Failure::Malformed(Invalid::Malformed("a chunk is not of the size that is claimed")));
+        }
+        Ok(found.is_some())
+    }
+
+    /// False if the index turns out to be damaged.
+    fn open(&mut self, hash: Hash, yard: &Yard) -> Result<bool, Failure> {
+        let Some(index) = yard.shelf.read(&self.id(hash)) else { return Ok(false) };
+        self.walk.open(&index).map(|()| true).map_err(Failure::Malformed)
+    }
+
+    fn fetch(&mut self, now: Instant, hash: Hash, size: Option<u64>, yard: &mut Yard) -> Result<(), Failure> {
+        if yard.shelf.disk.nearly_full() {
+            return Err(Failure::Full);
+        }
+        self.missing.push((hash, size));
+        let wanted = yard.want(now.max(self.terms.fetch_from), self.ring, self.id(hash), self.terms.source);
+        if wanted { Ok(()) } else { Err(Failure::Busy) }
+    }
+
+    fn waits_for_index(&self) -> bool {
+        self.missing.last().is_some_and(|(_, size)| size.is_none())
+    }
+
+    fn id(&self, hash: Hash) -> ChunkId {
+        ChunkId { project: self.project, hash }
+    }
+}

@@ -1,0 +1,241 @@
+//! Uploads: the chunks that clients offer and put, and the receipts that they claim.
+//!
+//! ⚠ A receipt is asked of the ring part only after every chunk, and a lease on each that lasts as long
+//! as the receipt, is synced.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use keel_machine::{Action, Event, Instant, Link, Part, Peer, Ticket};
+use keel_proof::content::{CHUNK_BYTES, ChunkId, Content};
+use keel_proof::{Blob, Hash, Invalid, PublicKey, ServerId};
+use keel_wire::depot::{OFFER_HASHES, Relay, Step, Uploader};
+use keel_wire::reply::{Declined, Reply};
+use keel_wire::{Message, Tag};
+
+use crate::gather::{Failure, Gathering, Progress, Shift, Terms};
+use crate::yard::Yard;
+
+const CLAIMS: Quota = Quota { each: 128, all: 1024 };
+const WATCHES: Quota = Quota { each: 2048, all: 16 * 1024 };
+
+/// For one claim in one poll, so that a huge file takes turns with the others.
+const CLAIM_STEPS: usize = 256;
+
+/// How long a file of one chunk is left to be pushed, before it is fetched.
+const PUSH_TIME: Duration = Duration::from_millis(800);
+
+/// How much may be waiting for one user, and for all together.
+struct Quota {
+    each: usize,
+    all: usize,
+}
+
+#[derive(Default)]
+pub struct Intake {
+    claims: BTreeMap<Client, Claim>,
+    /// Whether some claim can get further without waiting.
+    stirred: bool,
+    /// The clients to tell when an offered chunk has been fetched.
+    watches: BTreeMap<ChunkId, BTreeMap<Client, PublicKey>>,
+    watches_by_user: BTreeMap<PublicKey, usize>,
+    unsynced: VecDeque<(Ticket, Event)>,
+    ticket: Ticket,
+}
+
+/// Where an upload's replies go.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Client(Link, Tag);
+
+/// An upload whose writer has been checked.
+struct Upload {
+    client: Client,
+    user: PublicKey,
+    uploader: Uploader,
+}
+
+struct Claim {
+    user: PublicKey,
+    gathering: Gathering,
+    stored: Event,
+}
+
+impl Client {
+    fn reply(self, reply: Reply) -> Action {
+        Action::Send(Peer::Client(self.0), Message::Reply(self.1, reply))
+    }
+}
+
+impl Upload {
+    fn chunk(&self, hash: Hash) -> ChunkId {
+        ChunkId { project: self.uploader.project, hash }
+    }
+}
+
+impl Intake {
+    pub fn on_step(
+        &mut self,
+        now: Instant,
+        link: Link,
+        uploader: Uploader,
+        step: Step,
+        yard: &mut Yard,
+        out: &mut Vec<Action>,
+    ) {
+        let client = Client(link, uploader.tag);
+        let result = yard.seats.writer(link, &uploader).and_then(|user| {
+            let upload = Upload { client, user, uploader };
+            match step {
+                Step::Offer { hashes, source } => self.offer(now, &upload, hashes, source, yard, out),
+                Step::Put { bytes, relays } => put(now, &upload, bytes, &relays, yard, out),
+                Step::Claim { content, source } => self.claim(now, &upload, content, source, yard),
+            }
+        });
+        out.extend(result.err().map(|why| client.reply(Reply::Declined(why))));
+    }
+
+    fn offer(
+        &mut self,
+        now: Instant,
+        upload: &Upload,
+        hashes: Vec<Hash>,
+        source: Option<ServerId>,
+        yard: &mut Yard,
+        out: &mut Vec<Action>,
+    ) -> Result<(), Declined> {
+        let ring = upload.uploader.ring;
+        if hashes.len() > OFFER_HASHES {
+            return Err(yard.seats.invalid(ring, &Invalid::Malformed("an offer is too long")));
+        }
+        let until = yard.lease_end(ring);
+        let is_held = |hash: &Hash| yard.shelf.lease(upload.chunk(*hash), until, out).is_some();
+        let (held, lacking): (Vec<_>, Vec<_>) = hashes.into_iter().partition(is_held);
+        if !lacking.is_empty() && yard.shelf.disk.nearly_full() {
+            return Err(Declined::Full);
+        }
+        let wanted = if source.is_some() { lacking.clone() } else { Vec::new() };
+        out.push(upload.client.reply(Reply::Stock { held, lacking }));
+        for chunk in wanted.into_iter().map(|hash| upload.chunk(hash)) {
+            let mine = self.watches_by_user.get(&upload.user).copied().unwrap_or(0);
+            let all: usize = self.watches_by_user.values().sum();
+            if mine >= WATCHES.each || all >= WATCHES.all || !yard.want(now, ring, chunk, source) {
+                return Err(Declined::Busy);
+            }
+            let watchers = self.watches.entry(chunk).or_default();
+            if !watchers.contains_key(&upload.client) {
+                watchers.insert(upload.client, upload.user);
+                self.watches_by_user.insert(upload.user, mine + 1);
+            }
+        }
+        Ok(())
+    }
+
+    fn claim(
+        &mut self,
+        now: Instant,
+        upload: &Upload,
+        content: Content,
+        source: Option<ServerId>,
+        yard: &Yard,
+    ) -> Result<(), Declined> {
+        if self.claims.contains_key(&upload.client) {
+            return Ok(());
+        }
+        let mine = self.claims.values().filter(|claim| claim.user == upload.user).count();
+        if mine >= CLAIMS.each || self.claims.len() + self.unsynced.len() >= CLAIMS.all {
+            return Err(Declined::Busy);
+        }
+        let Uploader { tag, ring, project, .. } = upload.uploader;
+        let expires = yard.receipt_end(ring);
+        let fetch_from = if content.depth == 0 { now + PUSH_TIME } else { now };
+        let gathering =
+            Gathering::new(ring, project, content, Terms { lease: Some(expires), source, fetch_from })
+                .map_err(|why| yard.seats.invalid(ring, &why))?;
+        let stored =
+            Event::Stored { to: Peer::Client(upload.client.0), tag, ring, project, content, expires };
+        self.claims.insert(upload.client, Claim { user: upload.user, gathering, stored });
+        self.stirred = true;
+        Ok(())
+    }
+
+    pub fn on_synced(&mut self, synced: Ticket, out: &mut Vec<Action>) {
+        while let Some((_, stored)) = self.unsynced.pop_front_if(|(ticket, _)| *ticket <= synced) {
+            out.push(Action::Tell(Part::Ring, stored));
+        }
+    }
+
+    pub fn on_gone(&mut self, link: Link) {
+        self.claims.retain(|client, _| client.0 != link);
+    }
+
+    pub fn poll(&mut self, now: Instant, yard: &mut Yard, out: &mut Vec<Action>) {
+        for chunk in std::mem::take(&mut yard.fetcher.settled) {
+            self.tell_watchers(chunk, yard, out);
+            self.stirred = true;
+        }
+        if std::mem::take(&mut self.stirred) {
+            self.advance_claims(now, yard, out);
+        }
+    }
+
+    pub fn deadline(&self) -> Option<Instant> {
+        self.stirred.then(Instant::default)
+    }
+
+    fn tell_watchers(&mut self, chunk: ChunkId, yard: &Yard, out: &mut Vec<Action>) {
+        for (client, user) in self.watches.remove(&chunk).unwrap_or_default() {
+            if let Some(count) = self.watches_by_user.remove(&user).filter(|count| *count > 1) {
+                self.watches_by_user.insert(user, count - 1);
+            }
+            out.push(client.reply(match yard.shelf.kept(&chunk) {
+                Some(_) => Reply::Stock { held: vec![chunk.hash], lacking: Vec::new() },
+                None => Reply::Declined(Declined::NoContent),
+            }));
+        }
+    }
+
+    fn advance_claims(&mut self, now: Instant, yard: &mut Yard, out: &mut Vec<Action>) {
+        let (ticket, waiting) = (Ticket(self.ticket.0 + 1), self.unsynced.len());
+        self.claims.retain(|client, claim| {
+            let progress = claim.gathering.advance(now, &mut Shift::of(CLAIM_STEPS), yard, out);
+            match &progress {
+                Ok(Progress::Waiting) => {}
+                Ok(Progress::OutOfSteps) => self.stirred = true,
+                Ok(Progress::Complete) => self.unsynced.push_back((ticket, claim.stored.clone())),
+                Err(failure) => out.push(client.reply(Reply::Declined(match failure {
+                    Failure::Unavailable => Declined::NoContent,
+                    Failure::Busy => Declined::Busy,
+                    Failure::Full => Declined::Full,
+                    Failure::Malformed(why) => yard.seats.invalid(claim.gathering.ring, why),
+                }))),
+            }
+            matches!(progress, Ok(Progress::Waiting | Progress::OutOfSteps))
+        });
+        if self.unsynced.len() > waiting {
+            self.ticket = ticket;
+            out.push(Action::Sync(ticket));
+        }
+    }
+}
+
+fn put(
+    now: Instant,
+    upload: &Upload,
+    bytes: Blob,
+    relays: &[Relay],
+    yard: &mut Yard,
+    out: &mut Vec<Action>,
+) -> Result<(), Declined> {
+    let ring = upload.uploader.ring;
+    if bytes.len() as u64 > CHUNK_BYTES {
+        return Err(yard.seats.invalid(ring, &Invalid::Malformed("a chunk is too large")));
+    }
+    if yard.shelf.disk.nearly_full() {
+        return Err(Declined::Full);
+    }
+    let chunk = upload.chunk(Hash::of_bytes(&bytes));
+    yard.push(ring, chunk, &bytes, relays, out);
+    yard.keep(now, ring, chunk, bytes, out);
+    out.push(upload.client.reply(Reply::Stock { held: vec![chunk.hash], lacking: Vec::new() }));
+    Ok(())
+}

@@ -1,0 +1,128 @@
+//! The part of a primary that takes in large content, and keeps a member's content whole.
+//!
+//! Content too large to ride in a batch goes ahead of its update, so it never holds up agreement:
+//!
+//! 1. The client sends each chunk to one member, and names the way on to the others (`intake`).
+//! 2. A file of one chunk is pushed along that way, which is quickest. The chunks of a larger file are
+//!    pulled along it, so each member sets its own pace. Whatever does not come is asked of the other
+//!    members in turn (`fetch`).
+//! 3. A member that has every chunk (`gather`) leases and syncs them, and the ring part signs a receipt.
+//!
+//! In the background, a member fetches what was certified without it (`fill`), compares its chunks with
+//! the versions that need them (`census`), and reads them back (`scrub`).
+
+mod census;
+mod fetch;
+mod fill;
+mod gather;
+mod intake;
+mod scrub;
+mod seats;
+mod shelf;
+mod yard;
+
+use std::time::Duration;
+
+use keel_machine::{Action, Context, Event, Input, Instant, Machine, Now, Peer};
+use keel_proof::Hash;
+use keel_wire::Message;
+use keel_wire::depot::ToDepot;
+
+use census::Census;
+use fill::Fill;
+use intake::Intake;
+use scrub::Scrub;
+use yard::Yard;
+
+pub struct Depot {
+    yard: Yard,
+    intake: Intake,
+    fill: Fill,
+    census: Census,
+    scrub: Scrub,
+}
+
+/// How long things last. The simulator shortens them.
+#[derive(Clone, Copy, Debug)]
+pub struct Periods {
+    /// By the ring's time, for a chunk that no version needs: an upload may take, or be resumed within,
+    /// this long. A receipt lasts half of it.
+    pub lease: Duration,
+    /// The rest after a census of a ring, and after a scrub of the disk.
+    pub rest: Duration,
+}
+
+impl Default for Periods {
+    fn default() -> Self {
+        Self { lease: Duration::from_secs(48 * 3600), rest: Duration::from_secs(3600) }
+    }
+}
+
+impl Depot {
+    pub fn new(context: Context, now: Now) -> Self {
+        Self::with_periods(context, now, Periods::default())
+    }
+
+    pub fn with_periods(context: Context, now: Now, periods: Periods) -> Self {
+        Self {
+            intake: Intake::default(),
+            fill: Fill::default(),
+            census: Census::new(Hash::of("keel/census/1", &context.entropy), periods.rest),
+            scrub: Scrub::new(now.instant, periods.rest),
+            yard: Yard::new(context, periods.lease),
+        }
+    }
+
+    fn on_event(&mut self, now: Instant, event: Event) {
+        match event {
+            Event::Certified { snapshot, blocks } => {
+                let ring = snapshot.certificate.head.ring;
+                let queued = self.fill.queue(&snapshot, &blocks);
+                let unbroken = self.yard.seats.advance(snapshot, &blocks);
+                if !(queued && unbroken) {
+                    self.census.start_over(now, ring);
+                }
+            }
+            Event::Lacking(ring, chunk) => self.yard.mend(now, ring, chunk),
+            Event::Directory(directory) => self.yard.seats.directory = directory,
+            Event::Behind { .. } | Event::Copied(_) | Event::Stored { .. } => {}
+        }
+    }
+}
+
+impl Machine for Depot {
+    fn handle(&mut self, now: Now, input: Input, out: &mut Vec<Action>) {
+        let now = now.instant;
+        match input {
+            Input::Message(Peer::Client(link), Message::Depot(ToDepot::Upload(uploader, step))) => {
+                self.intake.on_step(now, link, uploader, step, &mut self.yard, out);
+            }
+            Input::Message(Peer::Server(from), Message::Depot(ToDepot::Member { ring, chunk, message })) => {
+                self.yard.on_transfer(now, from, ring, chunk, message, out);
+            }
+            Input::Event(event) => self.on_event(now, event),
+            Input::Synced(ticket) => self.intake.on_synced(ticket, out),
+            Input::Gone(link) => self.intake.on_gone(link),
+            Input::Message(..) | Input::Checkpointed(_) | Input::Signed(_) => {}
+        }
+    }
+
+    fn poll(&mut self, now: Now, out: &mut Vec<Action>) {
+        let (now, yard) = (now.instant, &mut self.yard);
+        yard.fetcher.give_up_on_silence(now, out);
+        self.intake.poll(now, yard, out);
+        for ring in self.fill.poll(now, yard, out) {
+            self.census.retry(now, ring);
+        }
+        self.scrub.poll(now, yard, out);
+        // After all that reads the shelf, which shows a discard only once it has been carried out.
+        self.census.poll(now, yard, out);
+        yard.fetcher.ask(now, out);
+        yard.shelf.tidy(now);
+    }
+
+    fn deadline(&self) -> Option<Instant> {
+        let background = [self.fill.deadline(), self.census.deadline(), Some(self.scrub.deadline())];
+        [self.intake.deadline(), self.yard.fetcher.deadline()].into_iter().chain(background).flatten().min()
+    }
+}

@@ -1,0 +1,85 @@
+//! The rings that this server sits in, each at its latest certified head.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use keel_machine::{Context, Link, Snapshot};
+use keel_proof::{Block, Directory, Invalid, ProjectId, PublicKey, Right, RingId, ServerId, Time, Verifier};
+use keel_wire::depot::Uploader;
+use keel_wire::reply::Declined;
+
+pub struct Seats {
+    pub me: ServerId,
+    pub directory: Arc<Directory>,
+    verifier: Verifier,
+    snapshots: BTreeMap<RingId, Snapshot>,
+}
+
+impl Seats {
+    pub fn new(context: Context) -> Self {
+        let Context { me, directory, verifier, .. } = context;
+        Self { me, directory, verifier, snapshots: BTreeMap::new() }
+    }
+
+    /// False if some blocks before these were never told.
+    pub fn advance(&mut self, snapshot: Snapshot, blocks: &[Arc<Block>]) -> bool {
+        let head = &snapshot.certificate.head;
+        let follows = head.height.0.saturating_sub(blocks.len() as u64);
+        let last = self.snapshots.insert(head.ring, snapshot);
+        last.is_some_and(|last| last.certificate.head.height.0 == follows)
+    }
+
+    /// `None` before the ring's first head, and after this server has left it.
+    pub fn get(&self, ring: RingId) -> Option<&Snapshot> {
+        self.snapshots.get(&ring).filter(|snapshot| snapshot.lineage.committee().member(self.me).is_ok())
+    }
+
+    pub fn time(&self, ring: RingId) -> Option<Time> {
+        self.snapshots.get(&ring).map(|snapshot| snapshot.certificate.head.time)
+    }
+
+    pub fn ring_of(&self, project: ProjectId) -> Option<RingId> {
+        self.snapshots.keys().copied().find(|ring| self.shares(self.me, *ring, project))
+    }
+
+    /// Whether we and this server both keep the project for this ring.
+    pub fn shares(&self, server: ServerId, ring: RingId, project: ProjectId) -> bool {
+        let committee = self.get(ring).map(|snapshot| snapshot.lineage.committee());
+        committee.is_some_and(|committee| committee.member(server).is_ok() && committee.range.meets(project))
+    }
+
+    /// The other members with the round trip to each, `first` first and then the nearest.
+    pub fn others(&self, ring: RingId, first: Option<ServerId>) -> Vec<(ServerId, Duration)> {
+        let Some(committee) = self.get(ring).map(|snapshot| snapshot.lineage.committee()) else {
+            return Vec::new();
+        };
+        let here = committee.member(self.me).expect("we have a seat").site;
+        let others = committee.members.iter().filter(|member| member.server != self.me);
+        let mut others: Vec<_> =
+            others.map(|member| (member.server, self.directory.delay(here, member.site) * 2)).collect();
+        others.sort_by_key(|(server, round_trip)| (Some(*server) != first, *round_trip));
+        others
+    }
+
+    /// The writer behind an upload. A right too new for us to have seen is declined, and the client asks again.
+    pub fn writer(&self, link: Link, uploader: &Uploader) -> Result<PublicKey, Declined> {
+        let snapshot = self.get(uploader.ring).ok_or(Declined::Behind(None))?;
+        let (committee, head) = (snapshot.lineage.committee(), &snapshot.certificate.head);
+        let user = self.verifier.pass(committee.cluster, &link.key, &uploader.pass);
+        let user = user.map_err(|why| self.invalid(uploader.ring, &why))?.into_inner();
+        if !committee.range.meets(uploader.project) {
+            return Err(Declined::NotHere(Vec::new()));
+        }
+        match snapshot.state.right(uploader.project, &user) {
+            Ok(right) if right >= Some(Right::Write) => Ok(user),
+            Ok(_) => Err(Declined::NotWriter),
+            Err(_) => Err(Declined::Behind(Some(head.time))),
+        }
+    }
+
+    pub fn invalid(&self, ring: RingId, why: &Invalid) -> Declined {
+        let epoch = self.get(ring).map(|snapshot| snapshot.lineage.committee().epoch);
+        Declined::Invalid(epoch.unwrap_or_default(), why.to_string())
+    }
+}

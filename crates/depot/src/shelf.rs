@@ -1,0 +1,73 @@
+//! The chunks that this server keeps: those on its disk, and those that it has only just written.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use keel_machine::{Action, Disk, Instant, Kept, Write};
+use keel_proof::content::ChunkId;
+use keel_proof::{Blob, Time};
+
+/// A new chunk stays in memory for the members that are about to ask for it.
+const RECENT_FOR: Duration = Duration::from_secs(2);
+const RECENT_BYTES: usize = 32 * 1024 * 1024;
+
+pub struct Shelf {
+    pub disk: Arc<dyn Disk>,
+    recent: BTreeMap<ChunkId, (Blob, Time)>,
+    arrivals: VecDeque<(Instant, ChunkId)>,
+    recent_bytes: usize,
+}
+
+impl Shelf {
+    pub fn new(disk: Arc<dyn Disk>) -> Self {
+        Self { disk, recent: BTreeMap::new(), arrivals: VecDeque::new(), recent_bytes: 0 }
+    }
+
+    pub fn kept(&self, id: &ChunkId) -> Option<Kept> {
+        match self.recent.get(id) {
+            Some((bytes, lease)) => Some(Kept { size: bytes.len() as u64, lease: Some(*lease) }),
+            None => self.disk.kept(id),
+        }
+    }
+
+    pub fn read(&self, id: &ChunkId) -> Option<Blob> {
+        self.recent.get(id).map(|(bytes, _)| bytes.clone()).or_else(|| self.disk.chunk(id))
+    }
+
+    /// The size of the chunk, if it is kept. Its lease then lasts until `until` at least.
+    pub fn lease(&self, id: ChunkId, until: Time, out: &mut Vec<Action>) -> Option<u64> {
+        let kept = self.kept(&id)?;
+        if kept.lease < Some(until) {
+            out.push(Action::Write(Write::Lease(id, until)));
+        }
+        Some(kept.size)
+    }
+
+    /// The caller has checked the hash.
+    pub fn put(&mut self, now: Instant, id: ChunkId, bytes: Blob, until: Time, out: &mut Vec<Action>) {
+        if self.lease(id, until, out).is_none() {
+            out.push(Action::Write(Write::Chunk(id, bytes.clone())));
+            out.push(Action::Write(Write::Lease(id, until)));
+            self.recent_bytes += weight(&bytes);
+            self.recent.insert(id, (bytes, until));
+            self.arrivals.push_back((now, id));
+        }
+    }
+
+    /// Call it last in a poll: until then, the disk may not show what was written.
+    pub fn tidy(&mut self, now: Instant) {
+        while let Some(&(at, id)) = self.arrivals.front()
+            && (self.recent_bytes > RECENT_BYTES || now.since(at) > RECENT_FOR)
+        {
+            self.arrivals.pop_front();
+            let (bytes, _) = self.recent.remove(&id).expect("every arrival is recent");
+            self.recent_bytes -= weight(&bytes);
+        }
+    }
+}
+
+/// A tiny chunk costs memory too.
+fn weight(bytes: &Blob) -> usize {
+    bytes.len() + 256
+}

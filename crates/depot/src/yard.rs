@@ -1,0 +1,136 @@
+//! What all the depot's work shares, and how chunks pass between members.
+//!
+//! A chunk is kept only after its hash is checked, and only for a project that both members keep.
+
+use std::time::Duration;
+
+use keel_machine::{Action, Context, Instant, Notice, Peer};
+use keel_proof::content::{CHUNK_BYTES, ChunkId};
+use keel_proof::limits::RING_MEMBERS;
+use keel_proof::{Blob, Hash, Invalid, RingId, ServerId, Time};
+use keel_wire::Message;
+use keel_wire::depot::{Relay, ToDepot, Transfer};
+
+use crate::fetch::Fetcher;
+use crate::seats::Seats;
+use crate::shelf::Shelf;
+
+pub struct Yard {
+    pub seats: Seats,
+    pub shelf: Shelf,
+    pub fetcher: Fetcher,
+    lease: Duration,
+}
+
+pub fn transfer(to: ServerId, ring: RingId, chunk: ChunkId, message: Transfer) -> Action {
+    Action::Send(Peer::Server(to), Message::Depot(ToDepot::Member { ring, chunk, message }))
+}
+
+impl Yard {
+    pub fn new(context: Context, lease: Duration) -> Self {
+        let shelf = Shelf::new(context.disk.clone());
+        Self { seats: Seats::new(context), shelf, fetcher: Fetcher::default(), lease }
+    }
+
+    /// When a lease on a chunk ends, if it is taken now.
+    pub fn lease_end(&self, ring: RingId) -> Time {
+        self.seats.time(ring).unwrap_or_default() + self.lease
+    }
+
+    /// Sooner than a lease, so that a receipt seldom has to renew the leases of its chunks.
+    pub fn receipt_end(&self, ring: RingId) -> Time {
+        self.lease_end(ring) - self.lease / 2
+    }
+
+    /// Fetches a chunk, from `source` if it will, unless it has come by `at`. False if too many are wanted.
+    pub fn want(&mut self, at: Instant, ring: RingId, chunk: ChunkId, source: Option<ServerId>) -> bool {
+        let sources = self.seats.others(ring, source);
+        self.fetcher.want(at, ring, chunk, sources, source.is_some())
+    }
+
+    /// If this fails, the next census finds the chunk missing.
+    pub fn mend(&mut self, now: Instant, ring: RingId, chunk: ChunkId) {
+        if !self.shelf.disk.keeps(&chunk) {
+            self.want(now, ring, chunk, None);
+        }
+    }
+
+    /// Keeps a chunk whose hash is checked, and passes it to those who wait for it.
+    pub fn keep(&mut self, now: Instant, ring: RingId, chunk: ChunkId, bytes: Blob, out: &mut Vec<Action>) {
+        self.fetcher.arrived(chunk, &bytes, out);
+        self.shelf.put(now, chunk, bytes, self.lease_end(ring), out);
+    }
+
+    /// Each relay is made once, and none into us is passed on, so a hostile plan cannot loop or multiply.
+    pub fn push(&self, ring: RingId, chunk: ChunkId, bytes: &Blob, relays: &[Relay], out: &mut Vec<Action>) {
+        let me = self.seats.me;
+        let mut onward: Vec<_> = relays.iter().take(RING_MEMBERS).filter(|r| r.to != me).copied().collect();
+        onward.sort_by_key(|relay| relay.to);
+        onward.dedup_by_key(|relay| relay.to);
+        for (to, _) in self.seats.others(ring, None).into_iter().rev() {
+            if onward.contains(&Relay { from: me, to }) {
+                let relays = onward.iter().filter(|relay| relay.from != me).copied().collect();
+                out.push(transfer(to, ring, chunk, Transfer::Push { bytes: bytes.clone(), relays }));
+            }
+        }
+    }
+
+    pub fn on_transfer(
+        &mut self,
+        now: Instant,
+        from: ServerId,
+        ring: RingId,
+        chunk: ChunkId,
+        message: Transfer,
+        out: &mut Vec<Action>,
+    ) {
+        match message {
+            Transfer::Want { .. } if !self.seats.shares(from, ring, chunk.project) => {
+                out.push(transfer(from, ring, chunk, Transfer::Lack));
+            }
+            _ if !self.seats.shares(from, ring, chunk.project) => {}
+            Transfer::Want { wait } => self.serve(now, from, ring, chunk, wait, out),
+            Transfer::Lack => self.fetcher.refused(now, from, chunk, out),
+            Transfer::Here(bytes) | Transfer::Push { bytes, .. } if !is_genuine(chunk, &bytes) => {
+                let (peer, why) = (Peer::Server(from), Invalid::Content);
+                out.push(Action::Notice(Notice::Misbehaved { peer, why }));
+                self.fetcher.shun(now, from, out);
+            }
+            Transfer::Here(bytes) if self.fetcher.wants(&chunk) => {
+                self.fetcher.delivered(now, from, chunk);
+                self.keep(now, ring, chunk, bytes, out);
+            }
+            Transfer::Here(_) => {}
+            Transfer::Push { bytes, relays } => {
+                self.push(ring, chunk, &bytes, &relays, out);
+                if !self.shelf.disk.nearly_full() {
+                    self.keep(now, ring, chunk, bytes, out);
+                }
+            }
+        }
+    }
+
+    fn serve(
+        &mut self,
+        now: Instant,
+        to: ServerId,
+        ring: RingId,
+        chunk: ChunkId,
+        wait: bool,
+        out: &mut Vec<Action>,
+    ) {
+        let listed = self.shelf.kept(&chunk).is_some();
+        if let Some(bytes) = self.shelf.read(&chunk) {
+            out.push(transfer(to, ring, chunk, Transfer::Here(bytes)));
+        } else if !(wait && self.fetcher.promise(chunk, to)) {
+            out.push(transfer(to, ring, chunk, Transfer::Lack));
+            if listed {
+                self.mend(now, ring, chunk);
+            }
+        }
+    }
+}
+
+fn is_genuine(chunk: ChunkId, bytes: &Blob) -> bool {
+    bytes.len() as u64 <= CHUNK_BYTES && Hash::of_bytes(bytes) == chunk.hash
+}
