@@ -1,1 +1,227 @@
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
+use proptest::collection::vec;
+use proptest::prelude::*;
+
+use super::*;
+
+type Model = BTreeMap<(u8, Vec<u8>), Vec<u8>>;
+
+#[derive(Clone, Debug)]
+enum Change {
+    Insert(u8, Vec<u8>, usize),
+    Remove(u8, Vec<u8>),
+    RemoveBefore(u8, Vec<u8>),
+}
+
+/// Most changes go to one section, so that it grows deep while the table of sections splits too.
+fn place() -> impl Strategy<Value = (u8, Vec<u8>)> {
+    (prop_oneof![4 => Just(20), 1 => 0..40u8], vec(prop_oneof![0..3u8, Just(255)], 0..6))
+}
+
+fn change() -> impl Strategy<Value = Change> {
+    let size = prop_oneof![4 => 0..9usize, 1 => 0..3000usize];
+    prop_oneof![
+        300 => (place(), size).prop_map(|((section, key), size)| Change::Insert(section, key, size)),
+        100 => place().prop_map(|(section, key)| Change::Remove(section, key)),
+        1 => place().prop_map(|(section, key)| Change::RemoveBefore(section, key)),
+    ]
+}
+
+/// Batches of changes, each perhaps followed by a flush.
+fn batches() -> impl Strategy<Value = Vec<(Vec<Change>, bool)>> {
+    vec((vec(change(), 0..150), any::<bool>()), 1..20)
+}
+
+fn apply(map: &Map, model: &mut Model, changes: &[Change]) -> Map {
+    let mut editor = Editor::new(map);
+    for change in changes {
+        let (Change::Insert(section, key, _)
+        | Change::Remove(section, key)
+        | Change::RemoveBefore(section, key)) = change;
+        let (name, place) = ([*section], (*section, key.clone()));
+        assert_eq!(editor.get::<Vec<u8>>(&name, key).unwrap().as_ref(), model.get(&place));
+        match change {
+            Change::Insert(.., size) => {
+                editor.insert(&name, key, &vec![*size as u8; *size]).unwrap();
+                model.insert(place, vec![*size as u8; *size]);
+            }
+            Change::Remove(..) => {
+                editor.remove(&name, key).unwrap();
+                model.remove(&place);
+            }
+            Change::RemoveBefore(..) => {
+                editor.remove_before(&name, key).unwrap();
+                model.retain(|other, _| other.0 != *section || other.1 >= *key);
+            }
+        }
+    }
+    editor.finish().unwrap()
+}
+
+fn scan(map: &Map) -> Model {
+    let (mut reader, mut found) = (map.reader(), Vec::new());
+    for section in 0..40 {
+        let mut cursor = reader.section(&[section]).unwrap();
+        let mut next = cursor.seek(&mut reader, &[]).unwrap();
+        while let Some(item) = next {
+            found.push(((section, item.key().to_vec()), item.decode().unwrap()));
+            next = cursor.next(&mut reader).unwrap();
+        }
+    }
+    assert!(found.is_sorted_by(|a, b| a.0 < b.0));
+    found.into_iter().collect()
+}
+
+/// Every node below `root`, as a peer would copy them.
+fn reachable(root: Hash, nodes: &dyn NodeSource) -> BTreeSet<Hash> {
+    let (mut found, mut waiting) = (BTreeSet::new(), vec![root]);
+    while let Some(hash) = waiting.pop() {
+        assert!(found.insert(hash), "a hash occurs twice");
+        let node = Node::decode(nodes.node(&hash).unwrap().bytes().clone()).unwrap();
+        assert_eq!(node.hash(), hash);
+        waiting.extend(node.children());
+    }
+    found
+}
+
+fn empty() -> (Map, Arc<MemoryNodes>) {
+    let nodes = Arc::new(MemoryNodes::default());
+    (Map::empty(nodes.clone()), nodes)
+}
+
+fn counted(map: &Map, keys: std::ops::Range<u32>) -> Map {
+    let mut editor = Editor::new(map);
+    keys.for_each(|key| editor.insert(b"s", &key.to_be_bytes(), &key).unwrap());
+    editor.finish().unwrap()
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(64))]
+
+    #[test]
+    fn every_version_matches_a_plain_map(batches in batches()) {
+        let ((mut map, nodes), mut model, mut versions) = (empty(), Model::new(), Vec::new());
+        for (changes, flush) in batches {
+            map = apply(&map, &mut model, &changes);
+            if flush {
+                nodes.flush(&map);
+            }
+            versions.push((map.clone(), model.clone()));
+        }
+        for (map, model) in versions {
+            prop_assert_eq!(scan(&map), model);
+        }
+    }
+
+    #[test]
+    fn one_cursor_seeks_back_and_forth(changes in vec(change(), 0..1000), places in vec(place(), 50)) {
+        let mut model = Model::new();
+        let map = apply(&empty().0, &mut model, &changes);
+        let mut reader = map.reader();
+        let mut cursor = reader.section(&[20]).unwrap();
+        for (_, key) in places {
+            let mut expected = model.range((20, key.clone())..(21, Vec::new())).map(|((_, key), _)| key.as_slice());
+            prop_assert_eq!(cursor.seek(&mut reader, &key).unwrap().map(|item| item.key()), expected.next());
+            prop_assert_eq!(cursor.next(&mut reader).unwrap().map(|item| item.key()), expected.next());
+        }
+    }
+
+    #[test]
+    fn flushing_changes_no_root(batches in batches()) {
+        let ((mut held, _), (mut stored, nodes)) = (empty(), empty());
+        let mut models = (Model::new(), Model::new());
+        for (changes, _) in batches {
+            nodes.flush(&stored);
+            stored = apply(&Map::stored(stored.root(), nodes.clone()), &mut models.0, &changes);
+            held = apply(&held, &mut models.1, &changes);
+            prop_assert_eq!(stored.root(), held.root());
+        }
+    }
+
+    #[test]
+    fn a_disk_that_deletes_the_obsolete_keeps_exactly_the_live(batches in batches()) {
+        let ((mut map, nodes), mut model, mut deleted) = (empty(), Model::new(), BTreeSet::new());
+        nodes.flush(&map);
+        let mut checkpoint = map.root();
+        for (changes, flush) in batches {
+            map = apply(&map, &mut model, &changes);
+            let live = reachable(map.root(), &*map.pin());
+            prop_assert!(live.is_disjoint(&deleted), "a deleted hash came back");
+            if flush {
+                let obsolete = map.obsolete_since(checkpoint).unwrap();
+                nodes.flush(&map);
+                prop_assert_eq!(&obsolete, &Map::stored(map.root(), nodes.clone()).obsolete_since(checkpoint).unwrap());
+                for hash in obsolete {
+                    prop_assert!(nodes.remove(&hash).is_some() && deleted.insert(hash));
+                }
+                prop_assert_eq!(reachable(map.root(), &*nodes).len(), nodes.len());
+                checkpoint = map.root();
+            }
+        }
+    }
+
+    /// Even a root that liars certified must not make a reader panic.
+    #[test]
+    fn a_hostile_node_is_only_an_error(flips in vec((any::<prop::sample::Index>(), any::<u8>()), 1..4), pick: prop::sample::Index) {
+        let (empty, nodes) = empty();
+        let honest = counted(&empty, 0..300).unflushed();
+        let mut bytes = pick.get(&honest).bytes().to_vec();
+        honest.into_iter().for_each(|node| nodes.insert(node));
+        flips.iter().for_each(|(at, byte)| *at.get_mut(&mut bytes) = *byte);
+        if let Ok(node) = Node::decode(bytes.into()) {
+            let (mut cursor, mut source) = (Cursor::new(Some(Link::to(node))), &*nodes as &dyn NodeSource);
+            let mut next = cursor.seek(&mut source, &[0, 0, 0, 9]);
+            while let Ok(Some(item)) = next {
+                let _ = (item.decode::<u32>(), item.text());
+                next = cursor.next(&mut source);
+            }
+        }
+    }
+}
+
+#[test]
+fn unflushed_nodes_come_children_first() {
+    let mut seen = BTreeSet::new();
+    for node in counted(&empty().0, 0..1000).unflushed() {
+        assert!(node.children().all(|child| seen.contains(&child)));
+        seen.insert(node.hash());
+    }
+}
+
+#[test]
+fn a_flush_frees_the_nodes_that_a_later_map_shares() {
+    let (empty, nodes) = empty();
+    let flushed = counted(&empty, 0..20_000);
+    let speculative = counted(&flushed, 20_000..20_001);
+    let all: Vec<_> = flushed.unflushed().iter().map(Arc::downgrade).collect();
+    for node in flushed.unflushed() {
+        nodes.insert(Arc::new(Node::decode(node.bytes().clone()).unwrap()));
+        node.mark_flushed();
+    }
+    let alive = all.iter().filter(|node| node.strong_count() > 0).count();
+    assert!(all.len() > 2000 && alive <= speculative.unflushed().len() * FANOUT, "{alive} are alive");
+    assert_eq!(speculative.reader().get(b"s", &7u32.to_be_bytes()), Ok(Some(7u32)));
+}
+
+#[test]
+fn removing_a_range_rewrites_one_path() {
+    let (empty, nodes) = empty();
+    let full = counted(&empty, 0..20_000);
+    nodes.flush(&full);
+    let mut editor = Editor::new(&full);
+    editor.remove_before(b"s", &15_000u32.to_be_bytes()).unwrap();
+    assert!(editor.finish().unwrap().unflushed().len() <= 6);
+}
+
+#[test]
+fn a_lost_node_is_named() {
+    let (empty, nodes) = empty();
+    let map = counted(&empty, 0..100);
+    let leaf = map.unflushed()[0].hash();
+    nodes.flush(&map);
+    nodes.remove(&leaf);
+    assert_eq!(map.reader().get::<u32>(b"s", &[0; 4]), Err(MissingNode(leaf)));
+    assert_eq!(Editor::new(&map).insert(b"s", &[0; 4], &0), Err(MissingNode(leaf)));
+}

@@ -1,0 +1,67 @@
+//! A ring whose every key the tests hold.
+
+use std::sync::Arc;
+
+use keel_proof::content::Content;
+use keel_proof::*;
+
+pub fn key(seed: u32) -> SecretKey {
+    SecretKey::from_seed(Hash::of("test", &seed).0)
+}
+
+/// Server n votes with `key(n)`.
+pub fn committee(faults: u32) -> Committee {
+    let member = |n: u32| Member {
+        server: ServerId(n),
+        site: SiteId(n as u16),
+        identity: key(100 + n).public(),
+        voting: key(n).public(),
+    };
+    RingPlan { ring: RingId(1), members: (0..=3 * faults).map(member).collect() }
+        .committee(ClusterId(Hash([7; 32])))
+}
+
+pub fn head(committee: &Committee) -> Head {
+    Head {
+        cluster: committee.cluster,
+        ring: committee.ring,
+        range: committee.range.clone(),
+        epoch: committee.epoch,
+        height: Height(5),
+        parent: Hash([1; 32]),
+        time: Time(1000),
+        batch: Hash([2; 32]),
+        root: Hash([3; 32]),
+        handover: None,
+    }
+}
+
+pub fn vote(committee: &Committee, phase: Phase, ballot: Ballot, server: u32) -> (ServerId, Seal) {
+    (ServerId(server), Seal::alone(&key(server), &committee.statement(Claim::Vote(phase, ballot))))
+}
+
+/// In view 2.
+pub fn quorum(committee: &Committee, phase: Phase, head: Head, signers: &[u32]) -> Quorum {
+    let votes = signers.iter().map(|server| vote(committee, phase, head.ballot(View(2)), *server)).collect();
+    Quorum { phase, view: View(2), head, votes }
+}
+
+/// By the first three members of a ring of four.
+pub fn certificate(committee: &Committee, head: Head) -> Certificate {
+    Certificate(Arc::new(quorum(committee, Phase::Commit, head, &[0, 1, 2])))
+}
+
+pub fn verified(committee: &Committee, head: Head) -> Verified<Certificate> {
+    Verifier::default().certificate(committee, certificate(committee, head)).unwrap()
+}
+
+pub fn version(number: u64, live: bool) -> Version {
+    Version {
+        number: VersionNumber(number),
+        author: PublicKey([4; 32]),
+        request: RequestId(Hash([5; 32])),
+        time: Time(6),
+        content: live.then(|| Content::of_chunk(&number.to_le_bytes())),
+        metadata: Metadata::new(),
+    }
+}
