@@ -1,0 +1,9 @@
+//! Every block here is drafted as by a leader, then checked as by a member and replayed as by a secondary.
+
+mod batches;
+mod catalog;
+mod files;
+mod imports;
+mod receipts;
+mod rekeys;
+mod ring;

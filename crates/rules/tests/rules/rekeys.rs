@@ -1,0 +1,77 @@
+use std::time::Duration;
+
+use keel_proof::*;
+
+use crate::ring::*;
+
+fn rekey(epoch: u64, voting: PublicKey) -> Op {
+    Op::Rekey { epoch: Epoch(epoch), voting }
+}
+
+#[test]
+fn a_new_key_ends_the_epoch_and_only_the_next_epoch_goes_on() {
+    let mut ring = Ring::with_project();
+    let (old, mut draft) = (ring.rules.clone(), ring.draft());
+    assert_eq!(draft.push(ring.entry(IDENTITY + 3, file(""), rekey(0, public(50)))), Ok(DONE));
+    assert!(draft.is_closed());
+    assert!(draft.push(ring.entry(OWNER, file("a"), save(Condition::Always, b"a"))).is_err());
+    let handover = ring.commit(draft).head;
+
+    let mut expected = Committee { epoch: Epoch(1), first_view: VIEW, ..(*old.committee).clone() };
+    expected.members[3].voting = public(50);
+    assert_eq!(handover.handover, Some(Head::digest_of_successors(&[expected])));
+
+    let (mut next, _) = ring.draft().finish().unwrap();
+    assert_eq!(
+        (next.head.epoch, next.head.height, next.head.parent),
+        (Epoch(1), handover.height.next(), handover.hash())
+    );
+    assert!(ring.check(&next).is_ok());
+    next.head.epoch = Epoch(0);
+    let extended = old.check(&handover, &ring.tip.state, &next);
+    assert_eq!(extended.err(), Some(Invalid::Malformed("nothing extends a handover").into()));
+}
+
+#[test]
+fn an_epoch_begins_only_at_a_handover() {
+    let mut ring = Ring::with_project();
+    let (mut block, _) = ring.draft().finish().unwrap();
+    block.head.epoch = Epoch(1);
+    ring.rules.committee = Committee { epoch: Epoch(1), ..(*ring.rules.committee).clone() }.into();
+    assert_eq!(ring.check(&block).err(), Some(Invalid::Epoch { expected: Epoch(1), found: Epoch(0) }.into()));
+}
+
+#[test]
+fn only_a_members_identity_may_ask_for_this_epoch_and_a_sound_new_key() {
+    let mut ring = Ring::with_project();
+    for (author, op, expected) in [
+        (OWNER, rekey(0, public(50)), DENIED),
+        (3, rekey(0, public(50)), DENIED),
+        (IDENTITY + 3, rekey(1, public(50)), OUTDATED),
+        (IDENTITY + 3, rekey(0, PublicKey([0; 32])), INVALID),
+        (IDENTITY + 3, rekey(0, public(2)), INVALID),
+        (IDENTITY + 3, rekey(0, public(3)), INVALID),
+    ] {
+        assert_eq!(ring.run(author, file(""), op), expected);
+        assert_eq!(ring.tip.head.handover, None);
+    }
+}
+
+#[test]
+fn each_server_backs_off_up_to_a_cap_and_is_forgiven_in_time() {
+    let mut ring = Ring::with_project();
+    assert_eq!(ring.rekey(50), DONE);
+    for (voting, seconds) in (51..).zip([2, 4, 8, 16, 32, 64, 128, 256, 512, 512]) {
+        ring.wait(Duration::from_secs(seconds - 1));
+        assert_eq!(ring.rekey(voting), OUTDATED);
+        ring.wait(Duration::from_secs(1));
+        assert_eq!(ring.rekey(voting), DONE);
+    }
+    let epoch = ring.rules.committee.epoch.0;
+    assert_eq!(ring.run(IDENTITY, file(""), rekey(epoch, public(70))), DONE);
+
+    ring.wait(Duration::from_secs(24 * 3600));
+    assert_eq!(ring.rekey(71), DONE);
+    ring.wait(Duration::from_secs(2));
+    assert_eq!(ring.rekey(72), DONE);
+}
