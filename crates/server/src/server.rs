@@ -108,7 +108,7 @@ impl Server {
 
 fn parts(role: Role) -> &'static [Part] {
     match role {
-        Role::Primary => &[Part::Ring, Part::Tree],
+        Role::Primary => &[Part::Ring, Part::Tree, Part::Depot],
         Role::Secondary => &[Part::Tree],
     }
 }
@@ -116,7 +116,8 @@ fn parts(role: Role) -> &'static [Part] {
 fn machine(part: Part, context: Context, recovered: &Recovered, now: Now) -> Box<dyn Machine> {
     match part {
         Part::Ring => Box::new(keel_ring::Primary::new(context, recovered, now)),
-        Part::Tree | Part::Depot => Box::new(keel_tree::Holder::new(context, recovered, now)),
+        Part::Tree => Box::new(keel_tree::Holder::new(context, recovered, now)),
+        Part::Depot => Box::new(keel_depot::Depot::new(context, now)),
     }
 }
 
