@@ -1,6 +1,29 @@
-//! `keel-lab check`.
+//! `keel-lab check`: judges a history against each promise.
+//!
+//! Every answer names its version, so there is no search for an order: the numbers are the order, and
+//! each file is checked alone. The checker is sound. It reports only what no correct store could have
+//! answered, whatever became of the updates that ended as `unknown`.
+
+mod accounting;
+mod audit;
+mod content;
+mod file;
+mod listing;
+mod order;
+#[cfg(test)]
+mod tests;
+mod verdict;
 
 use std::path::PathBuf;
+
+use anyhow::{Result, ensure};
+use keel_proof::limits::CLOCK_TOLERANCE;
+use rayon::prelude::*;
+
+use crate::formats::history::{History, Op, Operation, Phase};
+use crate::formats::run_info::RunInfo;
+use file::File;
+pub use verdict::{Breach, Promise, Verdict};
 
 #[derive(Clone, Debug, Default, clap::Args)]
 pub struct Args {
@@ -10,8 +33,80 @@ pub struct Args {
     /// How far apart the machines' clocks may be.
     #[arg(long, default_value_t = 0.0)]
     pub clock_slack_ms: f64,
+    /// The readers' bound on staleness, for a history with no run.json.
+    #[arg(long)]
+    pub max_stale_s: Option<f64>,
 }
 
-pub fn command(_args: &Args) -> anyhow::Result<()> {
-    anyhow::bail!("this command is not written yet")
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Tolerance {
+    /// One user's operation is before another's only if it ended this much earlier.
+    pub slack_us: i64,
+    /// How far a plain read may lag. Without it, staleness is not judged.
+    pub lag_us: Option<i64>,
+}
+
+pub fn command(args: &Args) -> Result<()> {
+    let history = History::load(&args.folders)?;
+    let workload = RunInfo::read_all(&args.folders)?.workload;
+    let tolerance =
+        Tolerance::new(args.clock_slack_ms, args.max_stale_s.or(workload.map(|run| run.max_stale_s)));
+    let verdict = judge(&history, tolerance);
+    print!("{}", verdict.explain(&history));
+    ensure!(verdict.operations > 0, "the history is empty");
+    ensure!(verdict.breaches.is_empty(), "a promise was broken");
+    Ok(())
+}
+
+impl Tolerance {
+    pub fn new(clock_slack_ms: f64, max_stale_s: Option<f64>) -> Self {
+        // A dishonest leader can stamp a head this far ahead, and still get votes.
+        let lag_s = max_stale_s.map(|stale| stale + CLOCK_TOLERANCE.as_secs_f64());
+        Self { slack_us: (clock_slack_ms * 1e3) as i64, lag_us: lag_s.map(|lag| (lag * 1e6) as i64) }
+    }
+}
+
+pub fn judge(history: &History, tolerance: Tolerance) -> Verdict<'_> {
+    let mut operations: Vec<&Operation> = history.operations().collect();
+    operations.par_sort_unstable_by_key(|each| (each.project, each.op == Op::List, each.path, each.start_us));
+    let audited = operations.par_iter().any(|each| each.phase == Phase::Audit);
+    let projects = operations.par_chunk_by(|a, b| a.project == b.project);
+    let mut breaches: Vec<_> =
+        projects.flat_map(|project| judge_project(history, project, tolerance, audited)).collect();
+    breaches.extend(operations.iter().filter_map(|operation| content::check_by_load(operation)));
+    breaches
+        .par_sort_by_key(|breach| (breach.promise, breach.operations[0].end_us, breach.operations[0].line));
+    let unjudged =
+        [(!audited, Promise::NothingLost), (tolerance.lag_us.is_none(), Promise::BoundedStaleness)];
+    Verdict {
+        operations: operations.len(),
+        breaches,
+        unjudged: unjudged
+            .into_iter()
+            .filter_map(|(unjudged, promise)| unjudged.then_some(promise))
+            .collect(),
+    }
+}
+
+fn judge_project<'a>(
+    history: &'a History,
+    operations: &[&'a Operation],
+    tolerance: Tolerance,
+    audited: bool,
+) -> Vec<Breach<'a>> {
+    let (on_files, lists) = operations.split_at(operations.partition_point(|each| each.op != Op::List));
+    let mut files: Vec<File> = on_files.par_chunk_by(|a, b| a.path == b.path).map(File::new).collect();
+    let mut breaches = listing::share_out(history, lists, &mut files, tolerance);
+    breaches.par_extend(files.into_par_iter().flat_map_iter(|mut file| {
+        let mut found = Vec::new();
+        file.sightings.sort_by_key(|sighting| sighting.by.end_us);
+        order::check(&file, tolerance, &mut found);
+        let versions = content::check(&file, tolerance, &mut found);
+        accounting::check(&file, &versions, tolerance, &mut found);
+        if audited {
+            audit::check(&file, &mut found);
+        }
+        found
+    }));
+    breaches
 }

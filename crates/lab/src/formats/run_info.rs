@@ -4,7 +4,7 @@
 
 use std::fs;
 use std::io::ErrorKind;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
@@ -66,7 +66,7 @@ pub struct BoundFault {
     pub caught: u64,
 }
 
-/// The report counts each ring, epoch and view once, however many members saw it.
+/// The report counts each view of a ring once, however many members saw it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct LeaderChange {
     pub at_us: i64,
@@ -109,6 +109,35 @@ impl RunInfo {
             bytes => bytes.and_then(|bytes| Ok(serde_json::from_slice(&bytes)?)),
         };
         info.map(Some).with_context(|| format!("cannot read {}", file.display()))
+    }
+
+    /// What all the machines of a run know, together.
+    pub fn read_all(folders: &[PathBuf]) -> Result<Self> {
+        let parts = folders.iter().filter_map(|folder| Self::read(folder).transpose());
+        Ok(parts.collect::<Result<Vec<_>>>()?.into_iter().reduce(Self::with).unwrap_or_default())
+    }
+
+    fn with(mut self, other: Self) -> Self {
+        self.echoes.extend(other.echoes);
+        self.leader_changes.extend(other.leader_changes);
+        self.resources.extend(other.resources);
+        self.lateness_us.extend(other.lateness_us);
+        self.spread.extend(other.spread);
+        self.remarks.extend(other.remarks);
+        self.void.extend(other.void);
+        for fault in other.faults {
+            match self.faults.iter_mut().find(|known| known.index == fault.index) {
+                Some(known) => {
+                    known.servers.extend(fault.servers);
+                    known.servers.sort();
+                    known.servers.dedup();
+                    known.acted += fault.acted;
+                    known.caught += fault.caught;
+                }
+                None => self.faults.push(fault),
+            }
+        }
+        self
     }
 
     pub fn write(&self, folder: &Path) -> Result<()> {

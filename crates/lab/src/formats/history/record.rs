@@ -1,4 +1,4 @@
-//! A history: one line of JSON for every operation, as its client saw it.
+//! One line of a history.
 
 use std::borrow::Cow;
 use std::fmt;

@@ -1,0 +1,35 @@
+//! The audit read back every version that was reported saved.
+//!
+//! What it read is judged like any other answer. A run may be audited more than once, and then the last
+//! attempt at each version must have found it.
+
+use std::collections::HashMap;
+
+use super::file::{File, made_a_version};
+use super::{Breach, Promise};
+use crate::formats::history::{Operation, Phase};
+
+pub(super) fn check<'a>(file: &File<'a, '_>, breaches: &mut Vec<Breach<'a>>) {
+    let audit =
+        || file.operations.iter().copied().filter(|each| each.phase == Phase::Audit && !each.op.is_update());
+    let last_attempts: HashMap<_, &Operation> =
+        audit().map(|read| (read.details().asked.or(read.version).unwrap_or_default(), read)).collect();
+    for update in file.updates().filter(|update| made_a_version(update)) {
+        let number = update.version.unwrap_or_default();
+        let found = |read: &Operation| read.outcome.is_answer() && read.version == update.version;
+        breaches.push(match last_attempts.get(&number) {
+            Some(read) if found(read) => continue,
+            Some(read) => Promise::NothingLost
+                .broken(format!("the audit did not get version {number}"), [*read, update]),
+            None => {
+                Promise::NothingLost.broken(format!("the audit has no line for version {number}"), [update])
+            }
+        });
+    }
+    // A failure that does not say which version it was after can be cleared only by a later attempt.
+    if let Some(read) =
+        last_attempts.get(&0).filter(|read| audit().all(|other| other.start_us <= read.end_us))
+    {
+        breaches.push(Promise::NothingLost.broken("the audit found nothing", [*read]));
+    }
+}

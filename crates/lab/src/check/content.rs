@@ -1,0 +1,144 @@
+//! Everyone who sees a version sees the same thing, and it is what its author sent.
+
+use std::collections::hash_map::Entry;
+use std::collections::{BTreeMap, HashMap};
+
+use super::file::{Bytes, File, Holds, Sighting, made_a_version};
+use super::{Breach, Promise, Tolerance};
+use crate::formats::history::{Op, Operation, Outcome};
+
+/// All that is known of one version.
+pub(super) struct Version<'a> {
+    /// The update that was told it made this version.
+    pub author: Option<&'a Operation>,
+    pub holds: Holds,
+    /// The operation that showed the most of it.
+    pub shown_by: &'a Operation,
+    pub first_seen_us: i64,
+}
+
+pub(super) type Versions<'a> = BTreeMap<u64, Version<'a>>;
+
+pub(super) fn check_by_load(operation: &Operation) -> Option<Breach<'_>> {
+    let wrong = operation.details().wrong.as_ref()?;
+    Some(Promise::NothingForged.broken(format!("the load found an answer wrong: {wrong}"), [operation]))
+}
+
+pub(super) fn check<'a>(
+    file: &File<'a, '_>,
+    tolerance: Tolerance,
+    breaches: &mut Vec<Breach<'a>>,
+) -> Versions<'a> {
+    let mut versions = Versions::new();
+    let (made, seen): (Vec<&Sighting>, Vec<_>) =
+        file.sightings.iter().partition(|each| made_a_version(each.by));
+    for sighting in made.into_iter().chain(seen) {
+        breaches.extend(check_alone(sighting));
+        if sighting.version > 0 {
+            let first = Version {
+                author: Some(sighting.by).filter(|by| made_a_version(by)),
+                holds: sighting.holds,
+                shown_by: sighting.by,
+                first_seen_us: sighting.by.end_us,
+            };
+            breaches
+                .extend(versions.entry(sighting.version).or_insert(first).take_in(sighting, file, tolerance));
+        }
+    }
+    check_ranges(file, &versions, breaches);
+    versions
+}
+
+/// What one line shows to be wrong by itself.
+fn check_alone<'a>(sighting: &Sighting<'a>) -> Option<Breach<'a>> {
+    let Sighting { by, version, .. } = *sighting;
+    let (condition, asked) = (by.details().if_version, by.details().asked);
+    let (promise, what) = match by.outcome {
+        Outcome::Ok if version == 0 && by.op != Op::List => (Promise::OneOrder, "a success names no version"),
+        Outcome::Ok if by.op.is_update() && condition.is_some_and(|latest| latest != version - 1) => {
+            (Promise::AtMostOnce, "an update applied although its condition did not hold")
+        }
+        Outcome::Conflict if condition == Some(version) => {
+            (Promise::HonestOutcomes, "a conflict with the very version that the update named")
+        }
+        Outcome::Conflict if condition.is_none() && (by.op != Op::Create || version == 0) => {
+            (Promise::HonestOutcomes, "a conflict with no condition that could fail")
+        }
+        _ if version > 0 && asked.is_some_and(|asked| asked != version) => {
+            (Promise::NothingForged, "a read was given another version than it asked for")
+        }
+        _ => return None,
+    };
+    Some(promise.broken(what, [by]))
+}
+
+impl<'a> Version<'a> {
+    fn take_in(
+        &mut self,
+        sighting: &Sighting<'a>,
+        file: &File<'a, '_>,
+        tolerance: Tolerance,
+    ) -> Option<Breach<'a>> {
+        let Sighting { by, version, holds, .. } = *sighting;
+        self.first_seen_us = self.first_seen_us.min(by.end_us);
+        if let Some(author) = self.author {
+            if made_a_version(by) && !same_request(author, by) {
+                return Some(
+                    Promise::NoConflictingVersions
+                        .broken(format!("two updates made version {version}"), [by, author]),
+                );
+            }
+            if by.end_us.saturating_add(tolerance.slack_us) < author.start_us {
+                let what = format!("version {version} was seen before its update began");
+                return Some(Promise::NothingForged.broken(what, [by, author]));
+            }
+        }
+        let Some(both) = self.holds.and(holds) else {
+            let was_sent =
+                |holds: Holds| file.updates().any(|update| Holds::in_line(update).and(holds).is_some());
+            let forked = was_sent(holds) && was_sent(self.holds);
+            let promise = if forked { Promise::NoConflictingVersions } else { Promise::NothingForged };
+            return Some(
+                promise.broken(format!("version {version} is two different things"), [by, self.shown_by]),
+            );
+        };
+        if both != self.holds {
+            (self.holds, self.shown_by) = (both, by);
+        }
+        None
+    }
+}
+
+pub(super) fn same_request(a: &Operation, b: &Operation) -> bool {
+    std::ptr::eq(a, b) || (a.request.is_some() && a.request == b.request)
+}
+
+/// A history has no bytes, so a range can be held only against the length, the whole, and the same range.
+fn check_ranges<'a>(file: &File<'a, '_>, versions: &Versions<'a>, breaches: &mut Vec<Breach<'a>>) {
+    let mut earlier = HashMap::new();
+    for read in file.operations.iter().filter(|each| each.op == Op::ReadRange && each.outcome == Outcome::Ok)
+    {
+        let (Some(number), Some(offset), Some(size @ 1..)) = (read.version, read.details().offset, read.size)
+        else {
+            continue;
+        };
+        let mut forged =
+            |what: &str, other| breaches.push(Promise::NothingForged.broken(what, [*read, other]));
+        if let Some(Version { holds: Holds::Content(Bytes { hash, size: Some(whole) }), shown_by, .. }) =
+            versions.get(&number)
+        {
+            if offset.saturating_add(size) > *whole {
+                forged("a range goes past the end of its version", shown_by);
+            } else if size == *whole && read.hash.is_some_and(|read| read != *hash) {
+                forged("a range of all of a version differs from it", shown_by);
+            }
+        }
+        match earlier.entry((number, offset, size)) {
+            Entry::Vacant(entry) => drop(entry.insert(*read)),
+            Entry::Occupied(entry) if entry.get().hash != read.hash => {
+                forged("one range had two contents", entry.get())
+            }
+            Entry::Occupied(_) => {}
+        }
+    }
+}

@@ -1,0 +1,97 @@
+//! One file's history, as sightings: what each answer says about the file's versions.
+
+use crate::formats::history::{Op, Operation, Outcome, Phase, ShortHash};
+
+pub(super) struct File<'a, 'b> {
+    /// All but listings, by their start.
+    pub operations: &'b [&'a Operation],
+    pub sightings: Vec<Sighting<'a>>,
+}
+
+#[derive(Clone, Copy)]
+pub(super) struct Sighting<'a> {
+    pub by: &'a Operation,
+    /// This version existed by the operation's end. 0 says nothing.
+    pub version: u64,
+    pub holds: Holds,
+    /// The answer came from a state with no version above this.
+    pub ceiling: u64,
+}
+
+/// What a version is, as far as one answer shows.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Holds {
+    Anything,
+    Delete,
+    SomeContent,
+    Content(Bytes),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(super) struct Bytes {
+    pub hash: ShortHash,
+    pub size: Option<u64>,
+}
+
+impl<'a, 'b> File<'a, 'b> {
+    pub fn new(operations: &'b [&'a Operation]) -> Self {
+        Self {
+            operations,
+            sightings: operations.iter().filter_map(|operation| Sighting::of(operation)).collect(),
+        }
+    }
+
+    pub fn updates(&self) -> impl Iterator<Item = &'a Operation> {
+        self.operations.iter().copied().filter(|operation| operation.op.is_update())
+    }
+}
+
+impl<'a> Sighting<'a> {
+    fn of(by: &'a Operation) -> Option<Self> {
+        let version = by.version.unwrap_or_default();
+        let holds = match by.outcome {
+            Outcome::Ok => Holds::in_line(by),
+            Outcome::Absent => Holds::Delete,
+            Outcome::Conflict if by.version.is_some() => Holds::Anything,
+            _ => return None,
+        };
+        let ceiling = match (by.op, by.details().asked) {
+            _ if made_a_version(by) => version.saturating_sub(1),
+            (Op::ReadVersion, Some(asked @ 1..)) if version == 0 => asked - 1,
+            (Op::ReadVersion, _) => u64::MAX,
+            _ => version,
+        };
+        Some(Self { by, version, holds, ceiling })
+    }
+
+    /// Whether the answer must reflect all that ended before it began.
+    pub fn is_fresh(&self) -> bool {
+        self.by.op.is_update() || self.by.op == Op::FreshRead || self.by.phase == Phase::Audit
+    }
+}
+
+impl Holds {
+    /// What an update sent, or a read was handed.
+    pub fn in_line(operation: &Operation) -> Self {
+        match (operation.op, operation.hash) {
+            (Op::Delete, _) => Self::Delete,
+            (Op::ReadRange, _) | (_, None) => Self::SomeContent,
+            (_, Some(hash)) => Self::Content(Bytes { hash, size: operation.size }),
+        }
+    }
+
+    /// All that both say, if both can be true.
+    pub fn and(self, other: Self) -> Option<Self> {
+        match (self, other) {
+            (Self::Anything, more) | (more, Self::Anything) => Some(more),
+            (Self::SomeContent, more @ Self::Content(_)) | (more @ Self::Content(_), Self::SomeContent) => {
+                Some(more)
+            }
+            _ => (self == other).then_some(self),
+        }
+    }
+}
+
+pub(super) fn made_a_version(operation: &Operation) -> bool {
+    operation.op.is_update() && operation.outcome == Outcome::Ok
+}

@@ -1,0 +1,82 @@
+//! A page of a listing is a sighting of every file in its span: of those on it, and of those left out.
+
+use rayon::prelude::*;
+
+use super::file::{File, Holds, Sighting};
+use super::{Breach, Promise, Tolerance};
+use crate::formats::history::{History, Op, Operation, Outcome};
+
+/// What a listing needs to know of a file.
+struct Entry<'a> {
+    path: &'a str,
+    /// Nothing was seen of the file before this.
+    first_start_us: i64,
+    /// When each delete began, and the version that it made or may have made.
+    deletes: Vec<(i64, u64)>,
+}
+
+/// Adds what a project's listings saw to its files.
+pub(super) fn share_out<'a>(
+    history: &'a History,
+    lists: &[&'a Operation],
+    files: &mut [File<'a, '_>],
+    tolerance: Tolerance,
+) -> Vec<Breach<'a>> {
+    files.par_sort_by_key(|file| history.name(file.operations[0].path));
+    let entries: Vec<Entry> = files.par_iter().map(|file| Entry::of(history, file)).collect();
+    let mut breaches = Vec::new();
+    for list in lists.iter().filter(|list| list.outcome == Outcome::Ok) {
+        let Some(page) = &list.details().listed else { continue };
+        let mut page = page.iter().map(|(path, version)| (history.name(*path), *version)).peekable();
+        let first = entries.partition_point(|entry| entry.path < history.name(list.path));
+        for (entry, file) in entries[first..].iter().zip(&mut files[first..]) {
+            if let Some((_, version)) = page.next_if(|(path, _)| *path == entry.path) {
+                file.sightings.push(Sighting {
+                    by: list,
+                    version,
+                    holds: Holds::SomeContent,
+                    ceiling: version,
+                });
+            } else if page.peek().map_or(list.details().last_page, |(path, _)| *path > entry.path) {
+                file.sightings.extend(entry.left_out_by(list, tolerance));
+            } else {
+                break;
+            }
+        }
+        if let Some((path, _)) = page.next() {
+            let what = format!("a listing shows {path}, which nobody saved or is out of place");
+            breaches.push(Promise::NothingForged.broken(what, [*list]));
+        }
+    }
+    breaches
+}
+
+impl<'a> Entry<'a> {
+    fn of(history: &'a History, file: &File) -> Self {
+        let deletes =
+            file.updates().filter(|update| update.op == Op::Delete).filter_map(|delete| {
+                match delete.outcome {
+                    Outcome::Ok => Some((delete.start_us, delete.version?)),
+                    Outcome::Unknown => Some((delete.start_us, u64::MAX)),
+                    _ => None,
+                }
+            });
+        let first = file.operations[0];
+        Self { path: history.name(first.path), first_start_us: first.start_us, deletes: deletes.collect() }
+    }
+
+    /// The page came from a state in which the file's latest version was a delete, or none.
+    fn left_out_by<'b>(&self, list: &'b Operation, tolerance: Tolerance) -> Option<Sighting<'b>> {
+        let in_time = self
+            .deletes
+            .iter()
+            .filter(|(start_us, _)| *start_us <= list.end_us.saturating_add(tolerance.slack_us));
+        let ceiling = in_time.map(|(_, version)| *version).max().unwrap_or_default();
+        (self.first_start_us < list.start_us).then_some(Sighting {
+            by: list,
+            version: 0,
+            holds: Holds::Anything,
+            ceiling,
+        })
+    }
+}

@@ -1,0 +1,87 @@
+//! The promises, and what the checker found.
+
+use std::fmt::Write;
+
+use crate::formats::history::{History, Operation};
+
+/// Breaches of one promise that are spelt out. One fault usually causes many.
+const SHOWN: usize = 5;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Promise {
+    OneOrder,
+    NoConflictingVersions,
+    NeverBackward,
+    NothingForged,
+    AtMostOnce,
+    HonestOutcomes,
+    FreshReads,
+    BoundedStaleness,
+    NothingLost,
+}
+
+const PROMISES: [(Promise, &str); 9] = [
+    (Promise::OneOrder, "one order for each file"),
+    (Promise::NoConflictingVersions, "no conflicting versions"),
+    (Promise::NeverBackward, "never backward"),
+    (Promise::NothingForged, "nothing forged"),
+    (Promise::AtMostOnce, "at most once"),
+    (Promise::HonestOutcomes, "honest conflicts and refusals"),
+    (Promise::FreshReads, "fresh reads are linearizable"),
+    (Promise::BoundedStaleness, "plain reads lag within bounds"),
+    (Promise::NothingLost, "nothing saved is lost"),
+];
+
+#[derive(Debug)]
+pub struct Breach<'a> {
+    pub promise: Promise,
+    pub what: String,
+    /// The one at fault, and then any that contradict it.
+    pub operations: Vec<&'a Operation>,
+}
+
+pub struct Verdict<'a> {
+    pub operations: usize,
+    /// By promise, and then by time.
+    pub breaches: Vec<Breach<'a>>,
+    /// Those that the history gives no way to judge.
+    pub unjudged: Vec<Promise>,
+}
+
+impl Promise {
+    pub(super) fn broken<'a>(self, what: impl Into<String>, by: impl Into<Vec<&'a Operation>>) -> Breach<'a> {
+        Breach { promise: self, what: what.into(), operations: by.into() }
+    }
+}
+
+impl Verdict<'_> {
+    /// Each promise in words, with how it fared.
+    pub fn summary(&self) -> Vec<(&'static str, String)> {
+        let fate = |promise| match self.breaches_of(promise).count() {
+            0 if !self.unjudged.contains(&promise) => "kept".into(),
+            0 if promise == Promise::NothingLost => "not judged: the history has no audit".into(),
+            0 => "not judged: give --max-stale-s".into(),
+            1 => "BROKEN once".into(),
+            count => format!("BROKEN {count} times"),
+        };
+        PROMISES.iter().map(|(promise, words)| (*words, fate(*promise))).collect()
+    }
+
+    pub fn explain(&self, history: &History) -> String {
+        let mut text = format!("Promises, over {} operations\n", self.operations);
+        for ((promise, _), (words, fate)) in PROMISES.iter().zip(self.summary()) {
+            let _ = writeln!(text, "  {words:31}{fate}");
+            for breach in self.breaches_of(*promise).take(SHOWN) {
+                let _ = writeln!(text, "    {}", breach.what);
+                for operation in &breach.operations {
+                    let _ = writeln!(text, "      {}", history.describe(operation));
+                }
+            }
+        }
+        text
+    }
+
+    fn breaches_of(&self, promise: Promise) -> impl Iterator<Item = &Breach<'_>> {
+        self.breaches.iter().filter(move |breach| breach.promise == promise)
+    }
+}

@@ -1,0 +1,149 @@
+//! What the history does not show: the network, the faults, the costs, and whether the run counts.
+
+use std::collections::BTreeMap;
+
+use serde::Serialize;
+
+use super::measured::{Measured, milliseconds};
+use super::percentiles::Percentiles;
+use crate::formats::run_info::{BoundFault, LeaderChange, RunInfo};
+use crate::formats::topology::Topology;
+
+/// An echo's p99 may be this late before the bars move.
+const ECHO_GRACE_MS: f64 = 10.0;
+
+#[derive(Serialize)]
+pub(super) struct Conditions {
+    pub command: String,
+    pub cores: usize,
+    /// Why the run proves nothing.
+    pub void: Vec<String>,
+    pub remarks: Vec<String>,
+    pub network: Network,
+    pub faults: Vec<BoundFault>,
+    pub leader_changes: Vec<LeaderChange>,
+    /// How late the load itself began operations.
+    pub load_lateness: Option<Percentiles>,
+    pub spread: Option<Percentiles>,
+    /// By role, over the whole measured run.
+    pub costs: BTreeMap<String, Cost>,
+}
+
+#[derive(Serialize)]
+pub(super) struct Network {
+    pub wan: String,
+    pub links: Vec<Link>,
+    /// Round trips less the topology's.
+    pub echo_lateness: Option<Percentiles>,
+    /// How far a bar on a p99 moves.
+    pub allowance_ms: f64,
+}
+
+#[derive(Serialize)]
+pub(super) struct Link {
+    pub between: [String; 2],
+    pub topology_ms: f64,
+    pub measured: Percentiles,
+}
+
+#[derive(Default, Serialize)]
+pub(super) struct Cost {
+    pub processes: usize,
+    pub cores: f64,
+    pub most_cores: f64,
+    pub most_memory_bytes: u64,
+    pub disk_bytes: u64,
+    pub sent_bytes_per_s: f64,
+}
+
+impl Conditions {
+    pub fn of(info: &RunInfo, topology: &Topology, measured: &Measured) -> Self {
+        let lateness = if info.lateness_us.is_empty() {
+            // A retry after a lost reply began before it was due.
+            Percentiles::of(
+                measured.operations.iter().map(|each| milliseconds((each.start_us - each.due_us).max(0))),
+            )
+        } else {
+            Percentiles::of(info.lateness_us.iter().copied().map(milliseconds))
+        };
+        let spread = info.spread.iter().filter(|spread| measured.covers(spread.saved_us));
+        Self {
+            command: info.command.clone(),
+            cores: info.cores,
+            void: void(info),
+            remarks: info.remarks.clone(),
+            network: Network::of(info, topology, measured),
+            faults: info.faults.clone(),
+            leader_changes: leader_changes(info, measured),
+            load_lateness: lateness,
+            spread: Percentiles::of(spread.map(|spread| spread.after_us.map_or(f64::INFINITY, milliseconds))),
+            costs: costs(info),
+        }
+    }
+}
+
+fn void(info: &RunInfo) -> Vec<String> {
+    let planned = info.workload.iter().flat_map(|workload| workload.faults.iter().enumerate());
+    let idle = planned.filter_map(|(index, fault)| {
+        let why = match info.faults.iter().find(|bound| bound.index == index && !bound.servers.is_empty()) {
+            None => "matched no server",
+            Some(bound) if fault.kind.is_attack() && bound.acted == 0 => "never acted",
+            Some(_) => return None,
+        };
+        Some(format!("fault {index} ({}) {why}", fault.kind))
+    });
+    info.void.iter().cloned().chain(idle).collect()
+}
+
+fn leader_changes(info: &RunInfo, measured: &Measured) -> Vec<LeaderChange> {
+    let mut changes = info.leader_changes.clone();
+    changes.sort_by_key(|change| (change.ring, change.view, change.at_us));
+    changes.dedup_by_key(|change| (change.ring, change.view));
+    changes.retain(|change| measured.covers(change.at_us));
+    changes.sort_by_key(|change| change.at_us);
+    changes
+}
+
+fn costs(info: &RunInfo) -> BTreeMap<String, Cost> {
+    let duration_s = info.workload.as_ref().map_or(1.0, |workload| workload.duration_s);
+    let mut costs: BTreeMap<String, Cost> = BTreeMap::new();
+    for used in &info.resources {
+        let cost = costs.entry(used.role.clone()).or_default();
+        cost.processes += 1;
+        cost.cores += used.cpu_s / duration_s;
+        cost.most_cores = cost.most_cores.max(used.cpu_s / duration_s);
+        cost.most_memory_bytes = cost.most_memory_bytes.max(used.peak_memory_bytes);
+        cost.disk_bytes += used.disk_bytes;
+        cost.sent_bytes_per_s += used.sent_bytes as f64 / duration_s;
+    }
+    costs
+}
+
+impl Network {
+    fn of(info: &RunInfo, topology: &Topology, measured: &Measured) -> Self {
+        let mut round_trips: BTreeMap<(usize, usize), Vec<f64>> = BTreeMap::new();
+        for echo in info.echoes.iter().filter(|echo| measured.covers(echo.at_us)) {
+            if let (Some(a), Some(b)) = (topology.site(&echo.from), topology.site(&echo.to)) {
+                round_trips.entry((a.min(b), a.max(b))).or_default().push(milliseconds(echo.round_trip_us));
+            }
+        }
+        let lateness = round_trips
+            .iter()
+            .flat_map(|((a, b), all)| all.iter().map(|ms| ms - topology.round_trips_ms[*a][*b]));
+        let echo_lateness = Percentiles::of(lateness);
+        let link = |((a, b), all): ((usize, usize), Vec<f64>)| {
+            let between = [a, b].map(|site| topology.sites[site].clone());
+            Some(Link {
+                between,
+                topology_ms: topology.round_trips_ms[a][b],
+                measured: Percentiles::of(all)?,
+            })
+        };
+        Self {
+            wan: info.wan.clone(),
+            links: round_trips.into_iter().filter_map(link).collect(),
+            allowance_ms: echo_lateness.map_or(0.0, |late| (late.p99 - ECHO_GRACE_MS).max(0.0)),
+            echo_lateness,
+        }
+    }
+}
