@@ -1,0 +1,162 @@
+//! Copies of a whole state.
+
+use keel_machine::{Disk, Event, Snapshot};
+use keel_proof::content::{ChunkId, Need, Walk};
+use keel_proof::map::NodeSource;
+use keel_proof::state::Bookmark;
+use keel_proof::*;
+use keel_wire::tree::ToHolder;
+
+use crate::world::{HOME, RING, World, between_holders, ms};
+
+const MEMBER: ServerId = ServerId(1);
+
+fn with_files() -> World {
+    let mut world = World::new(1);
+    let entries =
+        (0..1000).map(|file| world.saving(&format!("file {file}"), file.to_string().as_bytes())).collect();
+    world.certify(entries);
+    let large: Vec<u8> = (0..100_000u32).flat_map(|at| Hash::of("large", &at).0).collect();
+    world.save("large", &large);
+    world.run(ms(200));
+    world
+}
+
+fn nodes_sent_to(world: &World, server: ServerId) -> usize {
+    let count = |(_, to, sent): (_, _, &ToHolder)| match sent {
+        ToHolder::Nodes { nodes, .. } if to == server => nodes.len(),
+        _ => 0,
+    };
+    world.traffic().map(count).sum()
+}
+
+/// Plays a ring part that is behind, until the tree has copied a state. Checks that it is whole on disk.
+fn copy(world: &mut World, damaged: bool) -> Snapshot {
+    world.lagging.insert(MEMBER);
+    world.told.clear();
+    for _ in 0..40 {
+        world.tell(MEMBER, Event::Behind { lineage: world.directory.lineage(RING).unwrap(), damaged });
+        world.run_busy(ms(500));
+        if let Some((_, Event::Copied(copied))) = world.told.iter().find(|(server, _)| *server == MEMBER) {
+            assert_whole(world, copied);
+            return copied.clone();
+        }
+    }
+    panic!("nothing was copied in 20 s");
+}
+
+fn assert_whole(world: &World, copied: &Snapshot) {
+    let disk = &world.disks[&MEMBER];
+    assert_eq!(disk.checkpoints.lock().unwrap()[&RING].certificate, copied.certificate);
+    let (contents, _) = copied.state.contents(&Bookmark::default(), usize::MAX).unwrap();
+    assert!(contents.len() > 1000);
+    for (project, content) in contents {
+        let mut walk = Walk::distinct(content).unwrap();
+        while let Some(need) = walk.need() {
+            let (Need::Index(hash) | Need::Data(content::Piece { hash, .. })) = need;
+            assert!(disk.keeps(&ChunkId { project, hash }));
+            if let Need::Index(_) = need {
+                walk.open(&disk.chunk(&ChunkId { project, hash }).unwrap()).unwrap();
+            }
+        }
+    }
+}
+
+#[test]
+fn a_wiped_member_copies_the_state_and_all_content_across_a_handover() {
+    let mut world = with_files();
+    world.rekey(ServerId(2));
+    world.wipe(MEMBER);
+    world.disks[&ServerId(0)].chunks.lock().unwrap().clear();
+    assert_eq!(copy(&mut world, false).lineage.committee().epoch, Epoch(1));
+    assert_eq!(world.served(MEMBER), None, "it is for the ring part to say when");
+}
+
+#[test]
+fn a_second_copy_fetches_only_what_changed() {
+    let mut world = with_files();
+    world.wipe(MEMBER);
+    copy(&mut world, false);
+    let whole = nodes_sent_to(&world, MEMBER);
+    world.sent.clear();
+    world.restart(MEMBER);
+    copy(&mut world, false);
+    assert!(nodes_sent_to(&world, MEMBER) < whole / 5);
+}
+
+#[test]
+fn a_copy_survives_a_source_that_lies_and_one_that_stalls_and_still_ends_recent() {
+    let mut world = with_files();
+    world.wipe(MEMBER);
+    world.meddler = Box::new(|from, _, message| {
+        match (from.0, between_holders(message)) {
+            (0, Some(ToHolder::Nodes { nodes, .. })) if nodes.len() > 1 => nodes[0].1 = nodes[1].1.clone(),
+            (2, Some(ToHolder::Nodes { .. } | ToHolder::Chunks(..))) => return None,
+            _ => {}
+        }
+        Some(ms(0))
+    });
+    let copied = copy(&mut world, false);
+    assert!(world.now().time.since(copied.certificate.head.time) < ms(3000));
+    assert_eq!(world.blamed(), [ServerId(0)].into());
+}
+
+#[test]
+fn nodes_left_by_a_broken_copy_do_not_vouch_for_their_content() {
+    let mut world = with_files();
+    world.wipe(MEMBER);
+    world.lagging.insert(MEMBER);
+    world.meddler = Box::new(|_, _, message| {
+        (!matches!(between_holders(message), Some(ToHolder::Chunks(..)))).then_some(ms(0))
+    });
+    world.tell(MEMBER, Event::Behind { lineage: world.ring.lineage.clone(), damaged: false });
+    world.run(ms(10_000));
+    assert!(world.told.iter().all(|(_, event)| !matches!(event, Event::Copied(_))));
+    world.silence(&[]);
+    world.restart(MEMBER);
+    copy(&mut world, false);
+}
+
+/// Removes every leaf of a server's stored map.
+fn damage(world: &World, server: ServerId) {
+    let (disk, map) = (&world.disks[&server], world.disks[&server].map(RING));
+    let mut hashes = vec![disk.checkpoints.lock().unwrap()[&RING].state.root()];
+    while let Some(hash) = hashes.pop() {
+        let children: Vec<_> = map.node(&hash).unwrap().children().collect();
+        if children.is_empty() {
+            map.remove(&hash);
+        }
+        hashes.extend(children);
+    }
+}
+
+#[test]
+fn a_member_mends_a_damaged_map() {
+    let mut world = with_files();
+    world.wipe(MEMBER);
+    copy(&mut world, false);
+    damage(&world, MEMBER);
+    copy(&mut world, true);
+}
+
+#[test]
+fn a_secondary_copies_when_it_is_empty_or_damaged_or_far_behind() {
+    let mut world = with_files();
+    let server = world.ranked(HOME)[0];
+    world.wipe(server);
+    world.run(ms(300));
+    assert_eq!(world.cat(server, "file 7"), b"7");
+
+    damage(&world, server);
+    assert_eq!(world.served(server), None);
+    world.run(ms(300));
+    assert_eq!(world.cat(server, "file 8"), b"8");
+
+    world.silence(&[server]);
+    world.run(ms(3000));
+    world.save("file 9", b"changed");
+    world.run(ms(20_000));
+    world.silence(&[]);
+    world.run(ms(1500));
+    assert_eq!(world.cat(server, "file 9"), b"changed");
+}

@@ -1,0 +1,185 @@
+//! Trees that build and mend themselves.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use keel_machine::Event;
+use keel_proof::catalog::Record;
+use keel_proof::*;
+use keel_wire::tree::ToHolder;
+
+use crate::world::{HOME, MEMBERLESS, RING, World, between_holders, ms};
+
+fn edges(world: &World) -> BTreeSet<(ServerId, ServerId)> {
+    world
+        .traffic()
+        .filter(|(.., sent)| matches!(sent, ToHolder::Push(_)))
+        .map(|(from, to, _)| (from, to))
+        .collect()
+}
+
+/// Reads at these servers often enough to make them follow the ring.
+fn heat(world: &mut World, servers: &[ServerId]) {
+    for server in servers.iter().cycle().take(20 * servers.len()) {
+        let read = world.reading("absent");
+        world.start(*server, &read);
+    }
+}
+
+#[test]
+fn a_hot_ring_spreads_without_loading_the_members_and_shrinks_again() {
+    let mut world = World::new(12);
+    let all = world.ranked(HOME);
+    assert_eq!(world.served(all[11]), None);
+    heat(&mut world, &all);
+    world.run_busy(ms(6000));
+    world.sent.clear();
+    world.run_busy(ms(1000));
+    assert!(all.iter().all(|server| world.is_current(*server)));
+    let tree = edges(&world);
+    assert_eq!(tree.iter().filter(|(from, _)| from.0 < 5).count(), 5, "once to each site");
+    assert!(all.iter().all(|parent| tree.iter().filter(|(from, _)| from == parent).count() <= 4));
+
+    world.run(ms(62_000));
+    world.sent.clear();
+    world.run(ms(2000));
+    assert_eq!(edges(&world).len(), 10, "two followers at each site");
+}
+
+#[test]
+fn followers_get_through_loss_reordering_and_handovers_without_copying() {
+    let mut world = World::new(4);
+    world.sent.clear();
+    let mut count = 0;
+    world.meddler = Box::new(move |_, _, _| {
+        count += 1;
+        let [lost, late, ..] = Hash::of("dice", &count).0;
+        (lost > 50).then_some(ms(u64::from(late) / 2))
+    });
+    for member in 0..3 {
+        world.rekey(ServerId(member));
+        world.run_busy(ms(2000));
+    }
+    world.silence(&[]);
+    world.run_busy(ms(1000));
+    for server in [HOME, MEMBERLESS].map(|site| world.ranked(site)[1]) {
+        assert!(world.is_current(server));
+    }
+    assert!(!world.traffic().any(|(.., sent)| matches!(sent, ToHolder::Pin(_))));
+    assert!(world.blamed().is_empty());
+}
+
+/// Has every parent of the second follower at the home site do this to its pushes, in turn.
+fn survives(spoil: fn(&mut keel_wire::tree::Push) -> Option<u64>) -> [World; 2] {
+    [false, true].map(|member| {
+        let mut world = World::new(4);
+        let ranked = world.ranked(HOME);
+        let bad = if member { ServerId(0) } else { ranked[0] };
+        world.meddler = Box::new(move |from, _, message| match between_holders(message) {
+            Some(ToHolder::Push(push)) if from == bad => spoil(push).map(ms),
+            _ => Some(ms(0)),
+        });
+        world.run_busy(ms(2850));
+        assert!(world.is_current(ranked[1]));
+        world
+    })
+}
+
+#[test]
+fn a_parent_that_withholds_or_trails_is_left_within_three_seconds() {
+    survives(|_| None);
+    survives(|_| Some(1200));
+}
+
+#[test]
+fn a_parent_that_alters_a_block_is_blamed_and_left() {
+    let worlds = survives(|push| {
+        push.blocks.iter_mut().for_each(|block| Arc::make_mut(block).batch.entries.clear());
+        Some(0)
+    });
+    assert!(worlds.iter().all(|world| world.blamed().len() == 1));
+}
+
+#[test]
+fn a_parent_that_keeps_sending_us_to_copy_is_left() {
+    for world in survives(|push| Some(0).inspect(|_| push.blocks.clear())) {
+        assert!(world.traffic().filter(|(.., sent)| matches!(sent, ToHolder::Pin(_))).count() < 20);
+    }
+}
+
+#[test]
+fn a_follower_returns_to_a_parent_that_recovers() {
+    let mut world = World::new(4);
+    let ranked = world.ranked(HOME);
+    world.silence(&ranked[..1]);
+    world.run_busy(ms(3000));
+    world.silence(&[]);
+    world.run_busy(ms(6000));
+    world.sent.clear();
+    world.run_busy(ms(500));
+    assert_eq!(
+        edges(&world).iter().filter(|(_, to)| *to == ranked[1]).collect::<Vec<_>>(),
+        [&(ranked[0], ranked[1])]
+    );
+}
+
+#[test]
+fn a_witness_that_forges_a_higher_head_moves_nobody() {
+    let mut world = World::new(2);
+    let before = edges(&world);
+    world.meddler = Box::new(|from, _, message| {
+        if let (ServerId(2), Some(ToHolder::Compared(tip))) = (from, between_holders(message)) {
+            Arc::make_mut(&mut tip.certificate.0).head.height.0 += 1000;
+        }
+        Some(ms(0))
+    });
+    world.run_busy(ms(4000));
+    assert_eq!(edges(&world), before);
+    assert_eq!(world.blamed(), [ServerId(2)].into());
+}
+
+#[test]
+fn a_restarted_secondary_catches_up_before_it_answers_unless_it_is_cut_off() {
+    let mut world = World::new(1);
+    let server = world.ranked(MEMBERLESS)[0];
+    world.run_busy(ms(1000));
+    let stored = world.disks[&server].checkpoints.lock().unwrap()[&RING].certificate.head.height;
+    world.restart(server);
+    assert_eq!(world.served(server), None);
+    assert!(world.is_current(server));
+
+    world.silence(&[server]);
+    world.run(ms(3000));
+    world.restart(server);
+    world.run(ms(3600));
+    assert_eq!(world.served(server), Some(stored));
+}
+
+#[test]
+fn a_restarted_member_answers_nothing_until_its_ring_has_caught_up() {
+    let mut world = World::new(1);
+    let member = ServerId(1);
+    world.disks[&member].checkpoints.lock().unwrap().insert(RING, world.ring.snapshot.clone().unwrap());
+    world.lagging.insert(member);
+    world.restart(member);
+    world.run(ms(5000));
+    assert_eq!(world.served(member), None);
+    world.lagging.clear();
+    world.save("a", b"new");
+    assert!(world.is_current(member));
+}
+
+#[test]
+fn everyone_learns_a_new_layout() {
+    let mut world = World::new(6);
+    world.publish(Record::Site(Site { id: SiteId(9), name: "nairobi".into(), round_trips_ms: Vec::new() }));
+    world.run(ms(500));
+    let knows = |(server, event): &(ServerId, Event)| match event {
+        Event::Directory(directory) => directory.site_named("nairobi").map(|_| *server),
+        _ => None,
+    };
+    assert_eq!(
+        world.told.iter().filter_map(knows).collect::<BTreeSet<_>>().len(),
+        world.directory.servers.len()
+    );
+}

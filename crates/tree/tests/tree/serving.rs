@@ -1,0 +1,211 @@
+//! What readers get.
+
+use keel_machine::Event;
+use keel_proof::content::ChunkId;
+use keel_proof::*;
+use keel_wire::reply::{Declined, Reply};
+use keel_wire::ring::ToRing;
+use keel_wire::tree::{Read, Span, ToHolder, ToTree};
+use keel_wire::{Message, Tag};
+
+use crate::ring::key;
+use crate::world::{HOME, MEMBERLESS, RING, World, between_holders, ms};
+
+fn with_file(secondaries_per_site: u32) -> World {
+    let mut world = World::new(secondaries_per_site);
+    world.save("a", b"first");
+    world.run(ms(200));
+    world
+}
+
+fn chunk(world: &World, bytes: &[u8]) -> ChunkId {
+    ChunkId { project: world.project, hash: Hash::of_bytes(bytes) }
+}
+
+#[test]
+fn members_and_followers_serve_and_other_primaries_do_not() {
+    let mut world = with_file(2);
+    world.save("empty", b"");
+    world.run(ms(200));
+    for server in [ServerId(0), world.ranked(HOME)[0], world.ranked(MEMBERLESS)[0]] {
+        assert_eq!(world.cat(server, "a"), b"first");
+        assert_eq!(world.cat(server, "empty"), b"");
+    }
+    let read = world.reading("a");
+    assert!(matches!(world.read(ServerId(4), &read), Reply::Declined(Declined::NotHere(_))));
+    assert!(world.blamed().is_empty());
+}
+
+#[test]
+fn a_stranger_is_denied_with_proof_and_a_borrowed_pass_is_refused() {
+    let mut world = with_file(1);
+    let (server, stranger) = (world.ranked(HOME)[0], key("stranger", 0));
+    let read = Read { pass: world.pass(&stranger), ..world.fresh_reading("a") };
+    let Reply::Denied { answer, freshness } = world.read(server, &read) else { panic!("not denied") };
+    let right = Query::Right(world.project, stranger.public());
+    assert_eq!(
+        *world.verify(&read, answer.clone(), freshness).lookup(&right, &answer.proof).unwrap(),
+        Found::Right(None)
+    );
+
+    let pass = Pass::new(&key("owner", 0), world.directory.cluster, &key("link", 1).public());
+    let read = Read { pass, ..world.reading("a") };
+    assert!(matches!(world.read(server, &read), Reply::Declined(Declined::Invalid(..))));
+}
+
+#[test]
+fn a_chunk_goes_only_to_a_reader_of_its_project_and_by_its_own_ring() {
+    let mut world = with_file(1);
+    let (chunk, span) = (chunk(&world, b"first"), Span { start: 0, end: u64::MAX });
+    let mut read = |tag, user, ring| {
+        let (tag, pass) = (Tag(tag), world.pass(&key(user, 0)));
+        world.ask(ServerId(0), ToTree::ReadChunk { tag, pass, ring, chunk, span });
+        world.reply(tag)
+    };
+    assert!(matches!(read(1, "owner", RING), Reply::Slice(_)));
+    assert!(matches!(read(2, "stranger", RING), Reply::Denied { .. }));
+    assert!(matches!(read(3, "stranger", RingId::CATALOG), Reply::Declined(Declined::NotHere(_))));
+}
+
+#[test]
+fn a_read_waits_briefly_for_its_floor() {
+    let mut world = with_file(1);
+    let server = world.ranked(MEMBERLESS)[0];
+    world.save("a", b"second");
+    let read = Read { floor: world.ring.height(), ..world.reading("a") };
+    world.start(server, &read);
+    assert_eq!(world.bytes(&read), b"second");
+
+    let read = Read { floor: Height(u64::MAX), ..world.reading("a") };
+    assert!(matches!(world.read(server, &read), Reply::Declined(Declined::Behind(Some(_)))));
+}
+
+#[test]
+fn a_cold_file_crosses_to_a_site_once() {
+    let mut world = World::new(4);
+    let bytes: Vec<u8> = (0..200_000u32).map(|at| (at % 251) as u8).collect();
+    world.save("a", &bytes);
+    world.run(ms(200));
+    let mut reads = Vec::new();
+    for (start, server) in (0..40).zip(world.ranked(MEMBERLESS)[..2].iter().cycle()) {
+        reads.push(Read { span: Some(Span { start, end: start + 100 }), ..world.reading("a") });
+        world.start(*server, &reads[start as usize]);
+        world.run(ms(3));
+    }
+    for (start, read) in reads.iter().enumerate() {
+        assert_eq!(world.bytes(read), bytes[start..start + 100]);
+    }
+    let from_members =
+        world.traffic().filter(|(from, _, sent)| from.0 < 5 && matches!(sent, ToHolder::Chunks(..)));
+    assert_eq!(from_members.count(), 1);
+}
+
+#[test]
+fn content_comes_from_another_member_when_one_lies_and_one_is_silent() {
+    let mut world = with_file(1);
+    world.meddler = Box::new(|from, _, message| {
+        if let Some(ToHolder::Chunks(_, chunks)) = between_holders(message) {
+            match from.0 {
+                0 => chunks[0].1 = Some(b"forged".to_vec().into()),
+                1 => return None,
+                _ => {}
+            }
+        }
+        Some(ms(0))
+    });
+    assert_eq!(world.cat(world.ranked(HOME)[0], "a"), b"first");
+    assert_eq!(world.blamed(), [ServerId(0)].into());
+}
+
+#[test]
+fn a_member_that_lost_a_chunk_fetches_it_and_tells_its_depot() {
+    let mut world = with_file(1);
+    let lost = chunk(&world, b"first");
+    world.disks[&ServerId(0)].chunks.lock().unwrap().clear();
+    assert_eq!(world.cat(world.ranked(HOME)[0], "a"), b"first");
+    assert!(matches!(world.told[..], [.., (ServerId(0), Event::Lacking(RING, told))] if told == lost));
+
+    world.disks.values().for_each(|disk| disk.chunks.lock().unwrap().clear());
+    let read = world.reading("a");
+    assert_eq!(world.read(world.ranked(HOME)[0], &read), Reply::Declined(Declined::NoContent));
+}
+
+#[test]
+fn fresh_reads_share_only_rounds_that_begin_after_them() {
+    let mut world = with_file(1);
+    let (server, mut reads) = (world.ranked(MEMBERLESS)[0], Vec::new());
+    for version in 0..50u8 {
+        world.save("a", &[version]);
+        for _ in 0..4 {
+            let read = world.fresh_reading("a");
+            world.start(server, &read);
+            reads.push((version, read));
+        }
+        world.run(ms(2));
+    }
+    for (saved, read) in reads {
+        assert!(world.bytes(&read)[0] >= saved);
+    }
+    let asked = world
+        .sent
+        .iter()
+        .filter(|(_, to, sent)| to.0 == 0 && matches!(sent, Message::Ring(ToRing::Attest { .. })));
+    assert!(asked.count() <= 11);
+}
+
+#[test]
+fn a_fresh_read_waits_for_a_slow_feed_and_leaves_out_a_member_that_attests_too_high() {
+    let mut world = with_file(1);
+    world.attesting.insert(ServerId(0), Position { view: View(9), height: Height(0) });
+    world.meddler =
+        Box::new(|_, _, message| Some(ms(if between_holders(message).is_some() { 300 } else { 0 })));
+    world.save("a", b"second");
+    let read = world.fresh_reading("a");
+    world.start(world.ranked(HOME)[0], &read);
+    assert_eq!(world.bytes(&read), b"second");
+}
+
+#[test]
+fn a_forged_attestation_is_left_out() {
+    let mut world = with_file(1);
+    world.meddler = Box::new(|from, _, message| {
+        if let (ServerId(0), Message::Tree(ToTree::Attested { attestation, .. })) = (from, message) {
+            attestation.position = Position::default();
+        }
+        Some(ms(0))
+    });
+    let read = world.fresh_reading("a");
+    world.start(world.ranked(HOME)[0], &read);
+    assert_eq!(world.bytes(&read), b"first");
+    assert_eq!(world.blamed(), [ServerId(0)].into());
+}
+
+#[test]
+fn a_fresh_read_outlives_a_loss_and_a_handover_but_not_the_quorum() {
+    let mut world = with_file(1);
+    let server = world.ranked(HOME)[0];
+    world.silence(&[ServerId(1), ServerId(2)]);
+    let read = world.fresh_reading("a");
+    assert_eq!(world.read(server, &read), Reply::Declined(Declined::NoQuorum));
+
+    let read = world.fresh_reading("a");
+    world.start(server, &read);
+    world.run(ms(100));
+    world.rekey(ServerId(3));
+    world.save("a", b"second");
+    world.silence(&[]);
+    assert_eq!(world.bytes(&read), b"second");
+}
+
+#[test]
+fn a_head_that_a_new_view_certifies_again_reaches_followers() {
+    let mut world = with_file(1);
+    let height = world.ring.height();
+    world.ring.view = View(1);
+    let event = Event::Certified { snapshot: world.ring.sign(), blocks: Vec::new() };
+    world.tell_all(world.ring.members(), &event);
+    let read = world.fresh_reading("a");
+    world.start(world.ranked(HOME)[0], &read);
+    assert_eq!(world.bytes(&read), b"first");
+    assert_eq!(world.ring.height(), height);
+}
