@@ -11,10 +11,9 @@ use std::time::{Duration, Instant};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use keel_machine::Snapshot;
-use keel_proof::catalog::{LAYOUT, Record};
 use keel_proof::map::{MissingNode, Node, NodeSource};
 use keel_proof::state::State;
-use keel_proof::{Certificate, Directory, Epoch, Found, Hash, Height, Key, Listed, ProjectId, Query};
+use keel_proof::{Certificate, Directory, Epoch, Hash, Height};
 use keel_proof::{RingId, Succession, Verifier};
 
 use crate::index::{Index, Table};
@@ -55,7 +54,7 @@ impl Checkpoint {
             };
             // The catalog comes first, and names the rings that are younger than the cluster.
             if ring == RingId::CATALOG {
-                layout(&snapshot).into_iter().for_each(|record| directory.amend(record));
+                snapshot.state.layout().into_iter().flatten().for_each(|record| directory.amend(record));
             }
             snapshots.push(snapshot);
         }
@@ -76,24 +75,6 @@ impl Checkpoint {
         nodes.node(&certificate.head.root).ok()?;
         Some(Snapshot { lineage, state: State::stored(certificate.head.root, nodes), certificate })
     }
-}
-
-fn layout(catalog: &Snapshot) -> Vec<Record> {
-    let (mut records, mut page) = (Vec::new(), Some(String::new()));
-    while let Some(from) = page.take() {
-        let prefix = Key::new(ProjectId::CATALOG, LAYOUT);
-        let query = Query::List { prefix, from, delimiter: None, limit: u32::MAX };
-        if let Ok((Found::Page { items, next }, _)) =
-            catalog.state.prove(&catalog.certificate.head.range, &query)
-        {
-            page = next;
-            records.extend(items.iter().filter_map(|item| match item {
-                Listed::File { version, .. } => Record::from_metadata(&version.metadata),
-                Listed::Folder { .. } => None,
-            }));
-        }
-    }
-    records
 }
 
 pub struct Checkpointer {

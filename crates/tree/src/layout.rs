@@ -1,10 +1,9 @@
 //! Keeps the directory up to date with the catalog's layout records.
 
 use keel_machine::Snapshot;
-use keel_proof::catalog::{LAYOUT, Record};
-use keel_proof::limits::PAGE_ITEMS;
+use keel_proof::catalog::Record;
 use keel_proof::map::MissingNode;
-use keel_proof::{Directory, Found, Hash, Key, Listed, ProjectId, Query};
+use keel_proof::{Directory, Hash};
 
 #[derive(Default)]
 pub struct Layout {
@@ -24,7 +23,7 @@ impl Layout {
         if root == self.root {
             return Ok(None);
         }
-        let records = records(catalog)?;
+        let records = catalog.state.layout()?;
         self.root = root;
         if records == self.records {
             return Ok(None);
@@ -34,22 +33,4 @@ impl Layout {
         self.records = records;
         Ok(Some(directory))
     }
-}
-
-fn records(catalog: &Snapshot) -> Result<Vec<Record>, MissingNode> {
-    let (mut records, mut page) = (Vec::new(), Some(String::new()));
-    while let Some(from) = page.take() {
-        let prefix = Key::new(ProjectId::CATALOG, LAYOUT);
-        let query = Query::List { prefix, from, delimiter: None, limit: PAGE_ITEMS };
-        if let (Found::Page { items, next }, _) =
-            catalog.state.prove(&catalog.certificate.head.range, &query)?
-        {
-            records.extend(items.iter().filter_map(|item| match item {
-                Listed::File { version, .. } => Record::from_metadata(&version.metadata),
-                Listed::Folder { .. } => None,
-            }));
-            page = next;
-        }
-    }
-    Ok(records)
 }

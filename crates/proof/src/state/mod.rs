@@ -7,9 +7,10 @@ mod schema;
 
 use std::sync::Arc;
 
+use crate::catalog::{LAYOUT, Record};
 use crate::map::{Link, Map, MissingNode, NodeSource, Reader, Replay};
 use crate::{Found, Hash, Head, Invalid, Key, KeyRange, Outcome, ProjectId, Proof, PublicKey, Query};
-use crate::{RequestKey, Right, Version};
+use crate::{Listed, RequestKey, Right, RingId, Version};
 
 pub use changes::Changes;
 pub use contents::{Bookmark, contents_of};
@@ -46,6 +47,24 @@ impl State {
 
     pub fn latest(&self, key: &Key) -> Result<Option<Version>, MissingNode> {
         lookup::latest(&mut self.0.reader(), key)
+    }
+
+    /// In the catalog's state: the records that amend a [`crate::Directory`].
+    pub fn layout(&self) -> Result<Vec<Record>, MissingNode> {
+        let range = KeyRange::born_in(RingId::CATALOG);
+        let (mut records, mut page) = (Vec::new(), Some(String::new()));
+        while let Some(from) = page.take() {
+            let prefix = Key::new(ProjectId::CATALOG, LAYOUT);
+            let query = Query::List { prefix, from, delimiter: None, limit: u32::MAX };
+            if let Found::Page { items, next } = lookup::answer(&mut self.0.reader(), &range, &query)? {
+                records.extend(items.iter().filter_map(|item| match item {
+                    Listed::File { version, .. } => Record::from_metadata(&version.metadata),
+                    Listed::Folder { .. } => None,
+                }));
+                page = next;
+            }
+        }
+        Ok(records)
     }
 
     pub fn outcome(&self, request: &RequestKey) -> Result<Option<Outcome>, MissingNode> {

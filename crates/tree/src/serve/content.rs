@@ -6,7 +6,7 @@
 use std::collections::VecDeque;
 
 use keel_machine::{Action, Event, Instant, Link, Part, Write};
-use keel_proof::content::{ChunkId, Slice, Slicer};
+use keel_proof::content::{ChunkId, Slicer};
 use keel_proof::limits::INLINE_BYTES;
 use keel_proof::{Answer, Blob, Freshness, Role, ServerId};
 use keel_wire::Tag;
@@ -17,7 +17,7 @@ use crate::pulls::{CHUNKS_A_FETCH, Pulls};
 use crate::turn::Turn;
 
 const WAITERS: usize = 8192;
-/// Reading a large chunk hashes all of it, however little is wanted. So the last few stay in memory.
+/// The first slice of a large chunk hashes all of it. So the last few chunks keep their inner hashes.
 const HOT_CHUNKS: usize = 4;
 /// A message of chunks grows to this, and then by one more.
 const MESSAGE_BYTES: usize = 256 << 10;
@@ -49,7 +49,7 @@ impl Delivery {
     }
 
     fn send(self, turn: &mut Turn, chunk: &Slicer) {
-        let slice: Slice = chunk.cut(self.span.start..self.span.end);
+        let slice = chunk.cut(self.span.start..self.span.end);
         let reply = match self.answer {
             Some((answer, freshness)) => Reply::Answer { answer, freshness, slice: Some(slice) },
             None => Reply::Slice(slice),
