@@ -123,6 +123,21 @@ impl Index {
         Batch { index: self, changes: self.database.batch() }
     }
 
+    /// Writes entries durably, straight into a file of the tree. A batch would write them twice: to the
+    /// journal and then there. The keys must differ, and be in the order of their encodings.
+    pub fn ingest<K: BorshSerialize, V: BorshSerialize>(
+        &self,
+        table: Table,
+        entries: impl Iterator<Item = (K, V)>,
+    ) -> io::Result<()> {
+        self.written(self.keyspace(table).start_ingestion().and_then(|mut ingestion| {
+            for (key, value) in entries {
+                ingestion.write(encode(&(table, key)), encode(&value))?;
+            }
+            ingestion.finish()
+        }))
+    }
+
     /// Makes every committed batch durable.
     pub fn sync(&self) -> io::Result<()> {
         self.written(self.database.persist(PersistMode::SyncData)).map(|()| self.device.delay())

@@ -1,8 +1,9 @@
 //! The nodes of every ring's Merkle map: in the index, behind a bounded cache of decoded ones.
 
 use std::collections::HashMap;
-use std::io;
 use std::sync::Arc;
+use std::time::{Duration, Instant};
+use std::{io, thread};
 
 use keel_proof::map::{MissingNode, Node, NodeSource};
 use keel_proof::{Blob, Hash, RingId};
@@ -11,8 +12,15 @@ use quick_cache::sync::Cache;
 
 use crate::index::{Index, Table};
 
-/// So many nodes make a batch of a few megabytes.
-const BATCH_NODES: usize = 1024;
+/// A checkpoint is written in pieces of a megabyte or two, since a vote's sync may queue behind one.
+const PIECE_NODES: usize = 1024;
+
+/// Fewer than this are not worth a file of their own.
+const FEW_NODES: usize = 256;
+
+/// After each piece, the disk is left alone for this many times as long as the piece took.
+const REST: u32 = 4;
+const LONGEST_REST: Duration = Duration::from_millis(100);
 
 /// Two rings may have a node in common, and each deletes its own.
 type Name = (RingId, Hash);
@@ -64,14 +72,22 @@ impl Nodes {
         Ok(())
     }
 
-    /// Takes over a map's new nodes, children first, so that the map can let go of them.
+    /// Takes over a map's new nodes, so that the map can let go of them.
     pub fn flush(&self, ring: RingId, nodes: &[Arc<Node>]) -> io::Result<()> {
-        for nodes in nodes.chunks(BATCH_NODES) {
-            self.insert(ring, nodes.iter().map(|node| (node.hash(), node.bytes())))?;
-            for node in nodes {
-                self.decoded.insert((ring, node.hash()), Arc::clone(node));
-                node.mark_flushed();
+        let mut sorted: Vec<_> = nodes.iter().map(|node| (node.hash(), node.bytes())).collect();
+        sorted.sort_unstable_by_key(|(hash, _)| *hash);
+        for piece in sorted.chunks(PIECE_NODES) {
+            if piece.len() < FEW_NODES {
+                self.insert(ring, piece.iter().copied())?;
+                continue;
             }
+            let start = Instant::now();
+            self.index.ingest(Table::Nodes, piece.iter().map(|(hash, bytes)| ((ring, hash), bytes)))?;
+            thread::sleep((start.elapsed() * REST).min(LONGEST_REST));
+        }
+        for node in nodes {
+            self.decoded.insert((ring, node.hash()), Arc::clone(node));
+            node.mark_flushed();
         }
         Ok(())
     }
