@@ -13,6 +13,9 @@ pub enum Error {
     /// Certified: the request's lifetime ended before the ring took it.
     #[error("the request expired and will never apply; it is safe to make a new one")]
     Expired,
+    /// Nothing was submitted.
+    #[error("not saved: too few of the ring's members took the content: {0}")]
+    NotStored(Account),
     #[error("no server gave an answer in time: {0}")]
     Unavailable(Account),
     #[error("every answer failed verification: {0}")]
@@ -89,7 +92,9 @@ impl Error {
             Self::Invalid(_) | Self::Refused(Refusal::Invalid) => Class::Usage,
             Self::NotFound(_) | Self::NoRing | Self::Refused(Refusal::NoProject) => Class::NotFound,
             Self::Conflict { .. } | Self::NameTaken(_) | Self::Refused(Refusal::Outdated) => Class::Conflict,
-            Self::Unknown { .. } | Self::Expired | Self::Unavailable(_) => Class::Unavailable,
+            Self::Unknown { .. } | Self::Expired | Self::NotStored(_) | Self::Unavailable(_) => {
+                Class::Unavailable
+            }
             Self::Denied | Self::Refused(Refusal::Denied | Refusal::Quota) => Class::Denied,
             Self::Unverified(_) => Class::Unverified,
             Self::Io { .. } => Class::Local,

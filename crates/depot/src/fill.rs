@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use keel_machine::{Action, Instant, Snapshot};
 use keel_proof::content::Content;
-use keel_proof::{Block, Op, Outcome, ProjectId, RingId};
+use keel_proof::{Block, Outcome, ProjectId, RingId};
 
 use crate::gather::{Failure, Gathering, Progress, Shift, Terms};
 use crate::yard::Yard;
@@ -31,11 +31,11 @@ impl Fill {
     pub fn queue(&mut self, snapshot: &Snapshot, blocks: &[Arc<Block>]) -> bool {
         let entries = blocks.iter().flat_map(|block| &block.batch.entries);
         for request in entries.map(|entry| &entry.signed.request) {
-            let Op::Save { content, .. } = request.op else { continue };
+            let Some(content) = request.large_content() else { continue };
             // An outcome too old to be remembered may have been a save.
             let unsaved =
                 |outcome| matches!(outcome, Ok(Some(outcome)) if !matches!(outcome, Outcome::Saved(_)));
-            if request.inline_content().is_some() || unsaved(snapshot.state.outcome(&request.request_key())) {
+            if unsaved(snapshot.state.outcome(&request.request_key())) {
                 continue;
             }
             if self.queued.len() == QUEUED {

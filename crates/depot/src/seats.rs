@@ -64,12 +64,12 @@ impl Seats {
 
     /// The writer behind an upload. A right too new for us to have seen is declined, and the client asks again.
     pub fn writer(&self, link: Link, uploader: &Uploader) -> Result<PublicKey, Declined> {
-        let snapshot = self.get(uploader.ring).ok_or(Declined::Behind(None))?;
+        let snapshot = self.snapshots.get(&uploader.ring).ok_or(Declined::Behind(None))?;
         let (committee, head) = (snapshot.lineage.committee(), &snapshot.certificate.head);
         let user = self.verifier.pass(committee.cluster, &link.key, &uploader.pass);
         let user = user.map_err(|why| self.invalid(uploader.ring, &why))?.into_inner();
-        if !committee.range.meets(uploader.project) {
-            return Err(Declined::NotHere(Vec::new()));
+        if uploader.epoch < committee.epoch || !self.shares(self.me, uploader.ring, uploader.project) {
+            return Err(Declined::NotHere(snapshot.lineage.since(uploader.epoch).to_vec()));
         }
         match snapshot.state.right(uploader.project, &user) {
             Ok(right) if right >= Some(Right::Write) => Ok(user),

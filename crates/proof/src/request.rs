@@ -137,6 +137,14 @@ impl Request {
         }
     }
 
+    /// The content that must have receipts instead, if any.
+    pub fn large_content(&self) -> Option<Content> {
+        match self.op {
+            Op::Save { content, .. } if content.size > INLINE_BYTES => Some(content),
+            _ => None,
+        }
+    }
+
     /// Refuses a request that no ring would take, whatever its state.
     pub fn check_shape(&self) -> Result<(), Invalid> {
         if self.key.path.len() > PATH_BYTES {

@@ -2,7 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use keel_proof::content::{ChunkId, Content};
-use keel_proof::{Blob, Hash, Pass, ProjectId, RingId, ServerId};
+use keel_proof::{Blob, Epoch, Hash, Pass, ProjectId, RingId, ServerId};
 
 use crate::{Lane, Tag};
 
@@ -22,6 +22,8 @@ pub struct Uploader {
     pub tag: Tag,
     pub pass: Pass,
     pub ring: RingId,
+    /// The newest that the client knows.
+    pub epoch: Epoch,
     pub project: ProjectId,
 }
 

@@ -8,6 +8,7 @@ use keel_machine::Instant;
 use keel_proof::{Certificate, Committee, Directory, Epoch, Hash, Invalid, Key, Lineage, Query, RingId};
 use keel_proof::{Placement, ServerId, SiteId, Succession, Verified, Verifier, View};
 
+use super::content::PoorRelays;
 use super::lateness::Slack;
 use super::route::Route;
 use crate::{Error, Trouble};
@@ -27,6 +28,7 @@ pub struct Knowledge {
     routes: BTreeMap<(RingId, bool), Route>,
     servers: Servers,
     pub(crate) save_slack: Slack,
+    pub(crate) poor_relays: PoorRelays,
 }
 
 pub(crate) struct Ring {
@@ -59,6 +61,7 @@ impl Knowledge {
             routes: BTreeMap::new(),
             servers: Servers::default(),
             save_slack: Slack::for_saves(),
+            poor_relays: PoorRelays::default(),
         };
         knowledge.amend(directory);
         knowledge

@@ -3,6 +3,7 @@
 //!
 //! Each operation is an errand with one timer. The errands share what the client has learnt.
 
+mod content;
 mod errand;
 mod knowledge;
 mod lateness;
@@ -18,12 +19,16 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use keel_machine::{Instant, Now};
+use keel_proof::Receipt;
+use keel_proof::content::{Chunk, Content, Need};
 use keel_proof::{Blob, Directory, Found, Hash, Key, Outcome, Query, RequestKey, ServerId, SiteId, Verifier};
 use keel_wire::reply::Reply;
 use keel_wire::tree::Span;
 use keel_wire::{Message, Tag};
 
 use crate::{Certified, Error};
+pub use content::Window;
+use content::{Claim, Fetch, Save, Stock};
 use errand::{Errand, Step, Turn};
 pub use knowledge::Knowledge;
 use read::Read;
@@ -43,6 +48,22 @@ pub enum Operation {
         key: Key,
         request: RequestKey,
     },
+    /// Puts one chunk of this file's next content on a quorum of its ring.
+    Stock {
+        key: Key,
+        chunk: Chunk,
+    },
+    /// Gets receipts for content whose chunks are with the ring. An update does this itself if it must.
+    Claim {
+        key: Key,
+        content: Content,
+    },
+    /// Reads what a walk of this file's content needs, with `queued` bytes of the same transfer under way.
+    Fetch {
+        key: Key,
+        need: Need,
+        queued: u64,
+    },
 }
 
 /// How new a read's answer must be. Either way, it is never older than what its user has seen.
@@ -59,6 +80,9 @@ pub enum Done {
     Read(Certified<Reading>),
     /// To an update or a recall.
     Updated(Certified<Outcome>),
+    Stocked,
+    Claimed(Vec<Receipt>),
+    Fetched(Blob),
 }
 
 #[derive(Clone, Debug)]
@@ -130,7 +154,15 @@ impl Core {
     fn errand(turn: &mut Turn, session: &Session, operation: Operation) -> Result<Box<dyn Errand>, Error> {
         let session = session.clone();
         Ok(match operation {
-            Operation::Update(prepared) => Box::new(Update::new(turn, session, prepared)?),
+            Operation::Update(prepared) => match prepared.request().large_content() {
+                Some(content) => Box::new(Save::new(turn, session, prepared, content)?),
+                None => Box::new(Update::new(turn, session, prepared)?),
+            },
+            Operation::Stock { key, chunk } => Box::new(Stock::new(turn, session, &key, chunk)?),
+            Operation::Claim { key, content } => Box::new(Claim::new(turn, session, &key, content, None)?),
+            Operation::Fetch { key, need, queued } => {
+                Box::new(Fetch::new(turn, session, &key, need, queued)?)
+            }
             Operation::Read { query, span, recency } => {
                 let ring = turn.knowledge.ring_asked(&query)?;
                 Box::new(Read::new(turn, session, ring, query, span, recency))

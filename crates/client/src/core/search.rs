@@ -21,11 +21,18 @@ pub(crate) struct Search {
     /// The server asked last, until it is late or fails.
     awaited: Option<ServerId>,
     wake: Instant,
+    /// What each server may take beyond what a small read does.
+    allowance: Duration,
 }
 
 impl Search {
     pub fn new(ring: RingId, fresh: bool) -> Self {
-        Self { ring, fresh, round: 0, asked: Vec::new(), awaited: None, wake: Instant::default() }
+        let (wake, allowance) = Default::default();
+        Self { ring, fresh, round: 0, asked: Vec::new(), awaited: None, wake, allowance }
+    }
+
+    pub fn allowing(self, allowance: Duration) -> Self {
+        Self { allowance, ..self }
     }
 
     pub fn wake(&self) -> Instant {
@@ -47,7 +54,7 @@ impl Search {
         };
         self.asked.push((choice.server, now));
         self.awaited = Some(choice.server);
-        self.wake = now + choice.hedge_after;
+        self.wake = now + choice.hedge_after + self.allowance;
         self.awaited
     }
 
@@ -68,7 +75,10 @@ impl Search {
 
     pub fn found(&self, turn: &mut Turn, server: ServerId) {
         if let Some(asked) = self.asked_at(server) {
-            turn.knowledge.route(self.ring, self.fresh).0.answered(server, turn.now.instant.since(asked));
+            turn.knowledge
+                .route(self.ring, self.fresh)
+                .0
+                .answered(server, turn.now.instant.since(asked + self.allowance));
         }
     }
 

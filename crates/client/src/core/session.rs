@@ -8,7 +8,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use keel_proof::content::Content;
 use keel_proof::limits::REQUEST_LIFETIME;
 use keel_proof::{Blob, ClusterId, Entry, Epoch, Head, Height, Invalid, Key, Op, Pass, PublicKey, Receipt};
-use keel_proof::{Request, RequestKey, RingId, SecretKey, Time};
+use keel_proof::{Request, RequestKey, RingId, SecretKey, SignedRequest, Time};
 use keel_wire::ring::Update;
 
 use crate::Error;
@@ -38,7 +38,15 @@ pub struct Floor {
 #[derive(Clone, Debug)]
 pub struct Prepared {
     key: RequestKey,
-    update: Arc<Update>,
+    shared: Arc<Signed>,
+}
+
+#[derive(Debug)]
+struct Signed {
+    signed: SignedRequest,
+    bytes: Blob,
+    /// The latest for its large content, so that a retry need not claim them again.
+    receipts: Mutex<Vec<Receipt>>,
 }
 
 impl Session {
@@ -55,17 +63,18 @@ impl Session {
         self.0.pass
     }
 
-    /// Signs an update. `nonce` must differ between requests, and `inline` is the content of a small save.
-    pub fn prepare(&self, time: Time, nonce: u64, key: Key, op: Op, inline: Blob) -> Result<Prepared, Error> {
+    /// Signs an update. `nonce` must differ between requests. `bytes` are the content of a save of one
+    /// chunk, or empty if the ring has large content already.
+    pub fn prepare(&self, time: Time, nonce: u64, key: Key, op: Op, bytes: Blob) -> Result<Prepared, Error> {
         let (cluster, author) = (self.0.cluster, self.user());
         let request = Request { cluster, author, expires: time + LIFETIME, nonce, key, op };
         request.check_shape().map_err(Error::Invalid)?;
-        if request.inline_content().map_or(0, |Content { size, .. }| size) != inline.len() as u64 {
+        let carried = request.inline_content().or(request.large_content().filter(|_| !bytes.is_empty()));
+        if carried.map_or((0, 0), |Content { size, depth, .. }| (size, depth)) != (bytes.len() as u64, 0) {
             return Err(Error::Invalid(Invalid::Content));
         }
-        let key = request.request_key();
-        let entry = Entry { signed: request.sign(&self.0.key), receipts: Vec::new() };
-        Ok(Prepared { key, update: Arc::new(Update { entry, content: inline }) })
+        let (key, signed) = (request.request_key(), request.sign(&self.0.key));
+        Ok(Prepared { key, shared: Arc::new(Signed { signed, bytes, receipts: Mutex::default() }) })
     }
 
     pub fn floor(&self, ring: RingId) -> Floor {
@@ -102,16 +111,29 @@ impl Prepared {
     }
 
     pub fn request(&self) -> &Request {
-        &self.update.entry.signed.request
+        &self.shared.signed.request
     }
 
-    /// The same request, with the receipts for its large content, in rising order of server.
-    pub fn with_receipts(mut self, receipts: Vec<Receipt>) -> Self {
-        Arc::make_mut(&mut self.update).entry.receipts = receipts;
-        self
+    /// In rising order of server.
+    pub fn set_receipts(&self, receipts: Vec<Receipt>) {
+        *self.receipts() = receipts;
     }
 
-    pub(crate) fn update(&self) -> &Update {
-        &self.update
+    pub(crate) fn has_receipts(&self) -> bool {
+        !self.receipts().is_empty()
+    }
+
+    /// Its content, if it carries it.
+    pub(crate) fn chunk(&self) -> Option<Blob> {
+        Some(self.shared.bytes.clone()).filter(|bytes| !bytes.is_empty())
+    }
+
+    pub(crate) fn update(&self) -> Update {
+        let entry = Entry { signed: self.shared.signed.clone(), receipts: self.receipts().clone() };
+        Update { entry, content: self.request().inline_content().and(self.chunk()).unwrap_or_default() }
+    }
+
+    fn receipts(&self) -> MutexGuard<'_, Vec<Receipt>> {
+        self.shared.receipts.lock().unwrap_or_else(PoisonError::into_inner)
     }
 }

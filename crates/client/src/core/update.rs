@@ -113,7 +113,7 @@ impl Update {
     fn submit(&mut self, turn: &mut Turn, server: ServerId) {
         let asker = self.asker(turn);
         self.sent_in = Some(asker.epoch);
-        turn.send(server, Message::Ring(ToRing::Submit { asker, update: self.prepared.update().clone() }));
+        turn.send(server, Message::Ring(ToRing::Submit { asker, update: self.prepared.update() }));
     }
 
     fn watch(&self, turn: &mut Turn, server: ServerId, early: bool) {

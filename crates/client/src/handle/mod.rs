@@ -18,6 +18,7 @@ use crate::Error;
 use crate::core::{Core, Done, Operation, Session};
 use crate::driver::Driver;
 pub(crate) use catalog::Records;
+pub use content::Staged;
 pub use reads::{File, Page, Pick, WHOLE};
 
 /// Well within the time after which an idle link closes.

@@ -16,7 +16,7 @@ use super::reads::READ_PATIENCE;
 use crate::core::{Done, Operation};
 use crate::{Certified, Error, Prepared};
 
-const UPDATE_PATIENCE: Duration = Duration::from_secs(30);
+pub(super) const UPDATE_PATIENCE: Duration = Duration::from_secs(30);
 
 impl User {
     pub async fn save(
@@ -53,8 +53,11 @@ impl User {
 
     /// May be called again for the same request, which then gets its first outcome.
     pub async fn submit(&self, prepared: &Prepared) -> Result<Certified<Outcome>, Error> {
-        let operation = Operation::Update(prepared.clone());
-        self.run(&prepared.request().key, operation, UPDATE_PATIENCE).await.map(outcome)
+        let key = &prepared.request().key;
+        match self.run(key, Operation::Update(prepared.clone()), UPDATE_PATIENCE).await {
+            Ok(done) => Ok(outcome(done)),
+            Err(error) => Err(Box::pin(self.explain(key, error)).await),
+        }
     }
 
     /// What became of a request on this file. [`Error::Expired`] is proof that it never applies.
@@ -62,9 +65,9 @@ impl User {
         self.run(key, Operation::Recall { key: key.clone(), request }, READ_PATIENCE).await.map(outcome)
     }
 
-    pub(super) fn sign(&self, key: Key, op: Op, inline: Blob) -> Result<Prepared, Error> {
+    pub(super) fn sign(&self, key: Key, op: Op, bytes: Blob) -> Result<Prepared, Error> {
         let nonce = self.client.0.next_nonce.fetch_add(1, Ordering::Relaxed);
-        self.session.prepare(keel_net::now(), nonce, key, op, inline)
+        self.session.prepare(keel_net::now(), nonce, key, op, bytes)
     }
 }
 

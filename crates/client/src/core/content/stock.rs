@@ -1,0 +1,132 @@
+//! Getting one chunk of a large file onto a quorum of the ring.
+//!
+//! It is offered to the entry member, and sent only if that member lacks it: so an upload resumes, and
+//! an edited file sends only what is new. The others are then told where to pull it from. The bytes are
+//! kept until 2f+1 members say that they hold them, since any f may have thrown them away.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use keel_machine::Instant;
+use keel_proof::content::Chunk;
+use keel_proof::{Key, ServerId};
+use keel_wire::depot;
+use keel_wire::reply::Reply;
+
+use super::canvass::Canvass;
+use crate::Error;
+use crate::core::errand::{Errand, Step, Turn};
+use crate::core::{Done, Session};
+
+/// For the entry member to answer an offer, on a link that may have to be dialled.
+const OFFER_TIME: Duration = Duration::from_millis(1500);
+
+/// For the bytes to move. Members work around a silent relay by themselves in less.
+const MOVE_TIME: Duration = Duration::from_secs(5);
+
+pub(crate) struct Stock {
+    canvass: Canvass,
+    chunk: Chunk,
+    stage: Stage,
+    holders: BTreeSet<ServerId>,
+}
+
+#[derive(PartialEq, Eq)]
+enum Stage {
+    Offered,
+    Put,
+    Spreading,
+}
+
+impl Stock {
+    pub fn new(turn: &mut Turn, session: Session, key: &Key, chunk: Chunk) -> Result<Self, Error> {
+        let canvass = Canvass::new(turn, session, key)?;
+        Ok(Self { canvass, chunk, stage: Stage::Offered, holders: BTreeSet::new() })
+    }
+
+    fn offer(&self, turn: &mut Turn, to: ServerId) {
+        let source = self.canvass.way.source_of(to);
+        self.canvass.send(turn, to, depot::Step::Offer { hashes: vec![self.chunk.hash], source });
+    }
+
+    fn offer_to_the_rest(&self, turn: &mut Turn) {
+        let rest = self.canvass.way.relays.iter().filter(|relay| !self.holders.contains(&relay.to));
+        rest.for_each(|relay| self.offer(turn, relay.to));
+    }
+
+    fn on_stock(&mut self, turn: &mut Turn, from: ServerId, held: bool) -> Step {
+        if held {
+            self.holders.insert(from);
+        }
+        let committee = &self.canvass.committee;
+        if committee.servers().filter(|server| self.holders.contains(server)).count() >= committee.quorum() {
+            return Some(Ok(Done::Stocked));
+        }
+        if from != self.canvass.way.entry {
+            return None;
+        }
+        if held && self.stage != Stage::Spreading {
+            self.stage = Stage::Spreading;
+            self.offer_to_the_rest(turn);
+        } else if self.stage == Stage::Offered {
+            self.stage = Stage::Put;
+            self.canvass.send(
+                turn,
+                from,
+                depot::Step::Put { bytes: self.chunk.bytes.clone(), relays: Vec::new() },
+            );
+        } else {
+            return None;
+        }
+        self.canvass.wake = turn.now.instant + MOVE_TIME * self.canvass.rounds;
+        None
+    }
+
+    fn hurry(&mut self, turn: &mut Turn) {
+        self.canvass.wake = self.canvass.wake.min(self.canvass.after_a_pause(turn));
+    }
+}
+
+impl Errand for Stock {
+    fn advance(&mut self, turn: &mut Turn) -> Step {
+        if self.canvass.rounds > 0 && !self.canvass.is_outdated(turn) {
+            self.canvass.blame(turn, |server| self.holders.contains(&server));
+        }
+        // Whoever says that they hold it has had the chance to pass it on.
+        self.canvass.next_round(turn, |server| self.holders.contains(&server));
+        self.stage = Stage::Offered;
+        self.offer(turn, self.canvass.way.entry);
+        if self.canvass.rounds > 1 {
+            self.offer_to_the_rest(turn);
+        }
+        self.canvass.wake = turn.now.instant + OFFER_TIME;
+        None
+    }
+
+    fn hear(&mut self, turn: &mut Turn, from: ServerId, reply: Reply) -> Step {
+        match reply {
+            Reply::Stock { held, .. } => return self.on_stock(turn, from, held.contains(&self.chunk.hash)),
+            Reply::Declined(why) => self.canvass.declined(turn, from, why),
+            _ => {}
+        }
+        if from == self.canvass.way.entry || self.canvass.is_blocked() || self.canvass.is_outdated(turn) {
+            self.hurry(turn);
+        }
+        self.canvass.is_hopeless().then(|| Err(self.give_up(turn)))
+    }
+
+    fn lost(&mut self, turn: &mut Turn, server: ServerId) -> Step {
+        if server == self.canvass.way.entry {
+            self.hurry(turn);
+        }
+        None
+    }
+
+    fn wake(&self) -> Instant {
+        self.canvass.wake
+    }
+
+    fn give_up(&mut self, turn: &mut Turn) -> Error {
+        self.canvass.failure(turn, |server| self.holders.contains(&server))
+    }
+}

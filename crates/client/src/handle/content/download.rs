@@ -1,0 +1,157 @@
+//! Reading content of any size. No byte is handed over before it is verified.
+
+use std::fs::{self, File, TryLockError};
+use std::io::{self, Seek, SeekFrom};
+use std::ops::Range;
+use std::os::unix::fs::{FileExt, MetadataExt};
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use futures_util::StreamExt;
+use futures_util::stream::FuturesOrdered;
+use keel_proof::content::{Content, Need, Piece, Walk};
+use keel_proof::{Blob, Hash, Key};
+use tokio::io::{AsyncWrite, AsyncWriteExt};
+use tokio::sync::mpsc;
+
+use crate::core::{Done, Operation, Window};
+use crate::handle::reads::READ_PATIENCE;
+use crate::{Error, User, WHOLE};
+
+/// The walk runs this far ahead, so that the transfer never waits for an index.
+const PIECES_AHEAD: usize = 512;
+
+impl User {
+    /// Writes a range of the content of a version of this file, as far as the range exists.
+    pub async fn download(
+        &self,
+        key: &Key,
+        content: Content,
+        range: Range<u64>,
+        sink: impl AsyncWrite + Unpin,
+    ) -> Result<(), Error> {
+        let (found, pieces) = mpsc::channel(PIECES_AHEAD);
+        tokio::try_join!(self.walk(key, content, range, found), self.pour(key, pieces, sink)).map(drop)
+    }
+
+    /// Nothing appears at `path` until all of it is verified and synced. If it is cut short, the same
+    /// call again goes on from where it stopped.
+    pub async fn download_file(&self, key: &Key, content: Content, path: &Path) -> Result<(), Error> {
+        let partial = partial_path(path);
+        let failed = || Error::io(format!("cannot write {}", path.display()));
+        let mut file = open_alone(&partial).map_err(failed())?;
+        let sound = self.sound_length(key, content, &file).await?;
+        file.set_len(sound).and_then(|()| file.seek(SeekFrom::End(0))).map_err(failed())?;
+        let mut file = tokio::fs::File::from_std(file);
+        self.download(key, content, sound..content.size, &mut file).await.map_err(|error| match error {
+            Error::Io { cause, .. } => failed()(cause),
+            error => error,
+        })?;
+        file.sync_data().await.and_then(|()| fs::rename(&partial, path)).map_err(failed())
+    }
+
+    /// A range of content that is more than one chunk, in memory.
+    pub(in crate::handle) async fn fetch(
+        &self,
+        key: &Key,
+        content: Content,
+        range: Range<u64>,
+    ) -> Result<Bytes, Error> {
+        let mut bytes = Vec::new();
+        Box::pin(self.download(key, content, range, &mut bytes)).await?;
+        Ok(bytes.into())
+    }
+
+    /// Tells the pieces of a range, for as long as anyone listens.
+    async fn walk(
+        &self,
+        key: &Key,
+        content: Content,
+        range: Range<u64>,
+        found: mpsc::Sender<Piece>,
+    ) -> Result<(), Error> {
+        // A range of more than one piece has its indexes queue behind them.
+        let mut queued = 0;
+        let mut walk = Walk::range(content, range).map_err(Error::Invalid)?;
+        while let Some(need) = walk.need().filter(|_| !found.is_closed()) {
+            if let Need::Data(piece) = need {
+                queued += piece.size;
+                found.send(piece).await.ok();
+            } else {
+                walk.open(&self.fetch_chunk(key, need, queued).await?.0).map_err(Error::Invalid)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Fetches a window of pieces at a time, and writes them in order.
+    async fn pour(
+        &self,
+        key: &Key,
+        mut pieces: mpsc::Receiver<Piece>,
+        mut sink: impl AsyncWrite + Unpin,
+    ) -> Result<(), Error> {
+        let unwritable = || Error::io("cannot write what was read");
+        let (mut window, mut under_way) = (Window::default(), FuturesOrdered::new());
+        loop {
+            tokio::select! {
+                biased;
+                Some(piece) = pieces.recv(), if window.has_room() => {
+                    let queued = window.begin(piece.range.end - piece.range.start);
+                    under_way.push_back(self.fetch_chunk(key, Need::Data(piece), queued));
+                }
+                Some(fetched) = under_way.next() => {
+                    let (bytes, took) = fetched?;
+                    window.end(bytes.len() as u64, took);
+                    sink.write_all(&bytes).await.map_err(unwritable())?;
+                }
+                else => return sink.flush().await.map_err(unwritable()),
+            }
+        }
+    }
+
+    async fn fetch_chunk(&self, key: &Key, need: Need, queued: u64) -> Result<(Blob, Duration), Error> {
+        let (began, operation) = (Instant::now(), Operation::Fetch { key: key.clone(), need, queued });
+        let Done::Fetched(bytes) = self.run(key, operation, 3 * READ_PATIENCE).await? else {
+            unreachable!("a fetch ends in bytes")
+        };
+        Ok((bytes, began.elapsed()))
+    }
+
+    /// How much of what an earlier download left is the start of this content.
+    async fn sound_length(&self, key: &Key, content: Content, file: &File) -> Result<u64, Error> {
+        if file.metadata().is_ok_and(|file| file.len() == 0) {
+            return Ok(0);
+        }
+        let (found, mut pieces) = mpsc::channel(PIECES_AHEAD);
+        let compare = async move {
+            let (mut sound, mut bytes) = (0, Vec::new());
+            while let Some(Piece { hash, size, offset, .. }) = pieces.recv().await {
+                bytes.resize(size as usize, 0);
+                if file.read_exact_at(&mut bytes, offset).is_err() || Hash::of_bytes(&bytes) != hash {
+                    break;
+                }
+                sound += size;
+            }
+            Ok(sound)
+        };
+        tokio::try_join!(self.walk(key, content, WHOLE, found), compare).map(|((), sound)| sound)
+    }
+}
+
+/// Hidden, beside the file, and of a length that any file system takes.
+fn partial_path(path: &Path) -> PathBuf {
+    let name = Hash::of_bytes(path.file_name().unwrap_or_default().as_encoded_bytes());
+    path.with_file_name(format!(".keel-{name:.16}.part"))
+}
+
+fn open_alone(path: &Path) -> io::Result<File> {
+    let file = File::options().read(true).write(true).create(true).truncate(false).open(path)?;
+    match file.try_lock() {
+        // Whoever held the lock until just now may have given the file its final name.
+        Ok(()) if fs::symlink_metadata(path)?.ino() == file.metadata()?.ino() => Ok(file),
+        Ok(()) | Err(TryLockError::WouldBlock) => Err(io::Error::other("another download is writing to it")),
+        Err(TryLockError::Error(error)) => Err(error),
+    }
+}

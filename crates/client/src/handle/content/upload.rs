@@ -1,0 +1,181 @@
+//! Staging content with its ring, so that a save can name it.
+//!
+//! Staging changes no file. If it is cut short, staging the same bytes again sends only what is missing.
+
+use std::fs;
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
+use keel_proof::content::{Builder, CHUNK_BYTES, Chunk, Content};
+use keel_proof::limits::INLINE_BYTES;
+use keel_proof::{Blob, Condition, Key, Metadata, Op, Receipt, Refusal, Right};
+use keel_wire::reply::Declined;
+use tokio::io::{AsyncRead, AsyncReadExt};
+
+use crate::core::{Done, Operation, Window};
+use crate::handle::updates::UPDATE_PATIENCE;
+use crate::{Error, Prepared, Recency, Trouble, User, WHOLE};
+
+/// A member that fell behind in an upload may have all of it still to fetch, at 5 MB a second.
+const BYTES_A_SECOND: u64 = 5_000_000;
+
+/// Content that is ready to be saved in the project for which it was staged.
+#[derive(Clone, Debug)]
+pub struct Staged {
+    pub content: Content,
+    /// A file of one chunk is sent with its save. Anything else is with the ring, and has receipts.
+    bytes: Blob,
+    receipts: Vec<Receipt>,
+}
+
+impl Staged {
+    fn of_chunk(bytes: Bytes) -> Self {
+        Self { content: Content::of_chunk(&bytes), bytes: bytes.into(), receipts: Vec::new() }
+    }
+}
+
+impl User {
+    /// Stages the bytes and signs a save. Nothing is saved until it is submitted.
+    pub async fn prepare_save(
+        &self,
+        key: &Key,
+        bytes: Bytes,
+        condition: Condition,
+        metadata: Metadata,
+    ) -> Result<Prepared, Error> {
+        let staged = if bytes.len() as u64 <= CHUNK_BYTES {
+            Staged::of_chunk(bytes)
+        } else {
+            Box::pin(self.stage(key, &bytes[..])).await?
+        };
+        self.prepare_staged(key, staged, condition, metadata)
+    }
+
+    pub fn prepare_staged(
+        &self,
+        key: &Key,
+        Staged { content, bytes, receipts }: Staged,
+        condition: Condition,
+        metadata: Metadata,
+    ) -> Result<Prepared, Error> {
+        let prepared = self.sign(key.clone(), Op::Save { condition, content, metadata }, bytes)?;
+        prepared.set_receipts(receipts);
+        Ok(prepared)
+    }
+
+    /// Reads `source` to its end.
+    pub async fn stage(&self, key: &Key, mut source: impl AsyncRead + Unpin) -> Result<Staged, Error> {
+        let mut start = Vec::new();
+        (&mut source).take(CHUNK_BYTES + 1).read_to_end(&mut start).await.map_err(unreadable)?;
+        if start.len() as u64 <= CHUNK_BYTES {
+            return Ok(Staged::of_chunk(start.into()));
+        }
+        match self.stock(key, start, source).await {
+            Ok(content) => self.claim(key, content).await,
+            Err(error) => Err(self.explain(key, error).await),
+        }
+    }
+
+    /// A file that changes or vanishes meanwhile is an error, never a mix of two versions.
+    pub async fn stage_file(&self, key: &Key, path: &Path) -> Result<Staged, Error> {
+        let failed = || Error::io(format!("cannot read {}", path.display()));
+        let file = tokio::fs::File::open(path).await.map_err(failed())?;
+        let before = file.metadata().await.map_err(failed())?;
+        let staged = self.stage(key, file).await.map_err(|error| match error {
+            Error::Io { cause, .. } => failed()(cause),
+            error => error,
+        })?;
+        let after = tokio::fs::metadata(path).await;
+        if before.is_file() && !after.is_ok_and(|after| fingerprint(&after) == fingerprint(&before)) {
+            let what = format!("{} was not saved", path.display());
+            return Err(Error::io(what)(std::io::Error::other(
+                "it changed while it was being read; try again",
+            )));
+        }
+        Ok(staged)
+    }
+
+    /// Stages the content of a version of `from`. Within a project, no large file's bytes move.
+    pub async fn stage_copy(&self, from: &Key, content: Content, to: &Key) -> Result<Staged, Error> {
+        let ring = |key| self.client.driver().knowledge(|knowledge| knowledge.ring_of(key).ok());
+        if from.project == to.project && ring(from) == ring(to) && content.size > INLINE_BYTES {
+            return self.claim(to, content).await;
+        }
+        let (reader, writer) = tokio::io::duplex(CHUNK_BYTES as usize);
+        let (_, staged) =
+            tokio::try_join!(self.download(from, content, WHOLE, writer), self.stage(to, reader))?;
+        Ok(staged)
+    }
+
+    /// Puts every chunk on a quorum, a window of them at a time. `buffer` holds the first bytes.
+    async fn stock(
+        &self,
+        key: &Key,
+        mut buffer: Vec<u8>,
+        mut source: impl AsyncRead + Unpin,
+    ) -> Result<Content, Error> {
+        let (mut builder, mut window) = (Builder::default(), Window::default());
+        let (mut chunks, mut under_way) = (Vec::new(), FuturesUnordered::new());
+        loop {
+            builder.push(&buffer, &mut chunks);
+            buffer.clear();
+            for chunk in chunks.drain(..) {
+                window.begin(chunk.bytes.len() as u64);
+                under_way.push(self.stock_chunk(key, chunk));
+            }
+            tokio::select! {
+                biased;
+                Some(stocked) = under_way.next() => stocked.map(|(bytes, took)| window.end(bytes, took))?,
+                read = source.read_buf(&mut buffer), if window.has_room() => {
+                    if read.map_err(unreadable)? == 0 {
+                        break;
+                    }
+                }
+            }
+        }
+        let content = builder.finish(&mut chunks);
+        under_way.extend(chunks.into_iter().map(|chunk| self.stock_chunk(key, chunk)));
+        while under_way.next().await.transpose()?.is_some() {}
+        Ok(content)
+    }
+
+    async fn stock_chunk(&self, key: &Key, chunk: Chunk) -> Result<(u64, Duration), Error> {
+        let (bytes, began) = (chunk.bytes.len() as u64, Instant::now());
+        self.run(key, Operation::Stock { key: key.clone(), chunk }, 2 * UPDATE_PATIENCE).await?;
+        Ok((bytes, began.elapsed()))
+    }
+
+    async fn claim(&self, key: &Key, content: Content) -> Result<Staged, Error> {
+        let patience = UPDATE_PATIENCE + Duration::from_secs(content.size / BYTES_A_SECOND);
+        match self.run(key, Operation::Claim { key: key.clone(), content }, patience).await {
+            Ok(Done::Claimed(receipts)) => Ok(Staged { content, bytes: Blob::default(), receipts }),
+            Ok(_) => unreachable!("a claim ends in receipts"),
+            Err(error) => Err(self.explain(key, error).await),
+        }
+    }
+
+    /// Members' word that the user may not write is no refusal until a certificate bears it out.
+    pub(in crate::handle) async fn explain(&self, key: &Key, error: Error) -> Error {
+        let Error::NotStored(account) = &error else { return error };
+        let said =
+            account.witnesses.iter().any(|said| said.trouble == Trouble::Declined(Declined::NotWriter));
+        if said && self.right(key.project, Recency::Fresh).await.is_ok_and(|right| right < Some(Right::Write))
+        {
+            return Error::Refused(Refusal::Denied);
+        }
+        error
+    }
+}
+
+fn unreadable(cause: std::io::Error) -> Error {
+    Error::io("cannot read what is to be saved")(cause)
+}
+
+/// Any write changes the change time, and no program can set that back.
+fn fingerprint(file: &fs::Metadata) -> impl Eq + use<> {
+    (file.dev(), file.ino(), file.len(), file.mtime(), file.mtime_nsec(), file.ctime(), file.ctime_nsec())
+}
