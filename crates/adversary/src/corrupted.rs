@@ -16,7 +16,6 @@ use crate::{Adversary, Campaign, Tally, attacks};
 
 pub(crate) struct Corrupted {
     honest: Box<dyn Machine>,
-    adversary: Adversary,
     /// How many of the adversary's campaigns are in `waiting` or `running`, or are over.
     adopted: usize,
     waiting: Vec<(Campaign, Tally)>,
@@ -62,18 +61,17 @@ impl Corrupted {
     pub fn new(adversary: Adversary, part: Part, context: &Context, honest: Box<dyn Machine>) -> Self {
         Self {
             honest,
-            adversary,
             adopted: 0,
             waiting: Vec::new(),
             running: Vec::new(),
-            insider: Insider::new(part, context.clone()),
+            insider: Insider::new(adversary, part, context.clone()),
             dice: Dice::new(Hash::of("keel/adversary/seed", &(context.entropy, part as u8))),
             own: OwnMessages::default(),
         }
     }
 
     fn begin_campaigns(&mut self, now: Now) {
-        let campaigns = self.adversary.campaigns();
+        let campaigns = self.insider.adversary.campaigns();
         self.waiting.extend_from_slice(&campaigns[mem::replace(&mut self.adopted, campaigns.len())..]);
         for (campaign, tally) in
             self.waiting.extract_if(.., |(campaign, _)| campaign.window.start <= now.time)

@@ -4,9 +4,11 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use keel_machine::{Action, Context, Event, Input, Notice, Part, Snapshot};
-use keel_proof::{Block, Claim, Committee, PublicKey, RingId, Seal, SecretKey, ServerId};
+use keel_proof::{Block, Claim, Committee, RingId, Seal, ServerId};
 use keel_wire::Message;
 use keel_wire::ring::{ToMember, ToRing};
+
+use crate::Adversary;
 
 /// More than a leader ever has in flight.
 const PROPOSALS_KEPT: usize = 1024;
@@ -14,7 +16,7 @@ const PROPOSALS_KEPT: usize = 1024;
 pub(crate) struct Insider {
     pub part: Part,
     pub context: Context,
-    keys: BTreeMap<PublicKey, SecretKey>,
+    pub adversary: Adversary,
     rings: BTreeMap<RingId, Ring>,
 }
 
@@ -27,8 +29,8 @@ struct Ring {
 }
 
 impl Insider {
-    pub fn new(part: Part, context: Context) -> Self {
-        Self { part, context, keys: BTreeMap::new(), rings: BTreeMap::new() }
+    pub fn new(adversary: Adversary, part: Part, context: Context) -> Self {
+        Self { part, context, adversary, rings: BTreeMap::new() }
     }
 
     pub fn watch_input(&mut self, input: &Input) {
@@ -41,7 +43,7 @@ impl Insider {
 
     pub fn watch_action(&mut self, action: &Action) {
         match action {
-            Action::Sign(key, _) => drop(self.keys.entry(key.public()).or_insert_with(|| key.clone())),
+            Action::Sign(key, _) => drop(self.adversary.keys().insert(key.public(), key.clone())),
             Action::Tell(_, Event::Certified { snapshot, .. }) => self.keep(snapshot),
             Action::Checkpoint(_, snapshots) => snapshots.iter().for_each(|snapshot| self.keep(snapshot)),
             Action::Notice(Notice::View { ring, leader, .. }) => {
@@ -96,10 +98,13 @@ impl Insider {
         self.part == Part::Ring && self.leader(ring) == Some(self.me())
     }
 
-    /// Under the real voting key, if this part has been seen to use it.
+    /// Under the real voting key. A server that has none in this ring makes do with its identity key.
     pub fn seal(&self, ring: RingId, claim: Claim) -> Option<Seal> {
         let committee = self.committee(ring)?;
-        let key = self.keys.get(&committee.member(self.me()).ok()?.voting)?;
-        Some(Seal::alone(key, &committee.statement(claim)))
+        let key = match committee.member(self.me()) {
+            Ok(member) => self.adversary.keys().get(&member.voting)?.clone(),
+            Err(_) => self.context.identity.clone(),
+        };
+        Some(Seal::alone(&key, &committee.statement(claim)))
     }
 }

@@ -10,14 +10,14 @@ mod dice;
 mod insider;
 mod scene;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
 use keel_machine::{Context, Machine, Part};
-use keel_proof::{ServerId, Time};
+use keel_proof::{PublicKey, SecretKey, ServerId, Time};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Attack {
@@ -61,6 +61,8 @@ pub struct Tally(Arc<AtomicU64>);
 #[derive(Clone, Default)]
 pub struct Adversary {
     campaigns: Arc<Mutex<Vec<(Campaign, Tally)>>>,
+    /// What one part is seen to sign with, every part may sign with.
+    keys: Arc<Mutex<BTreeMap<PublicKey, SecretKey>>>,
 }
 
 impl Adversary {
@@ -78,6 +80,10 @@ impl Adversary {
 
     fn campaigns(&self) -> MutexGuard<'_, Vec<(Campaign, Tally)>> {
         self.campaigns.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    fn keys(&self) -> MutexGuard<'_, BTreeMap<PublicKey, SecretKey>> {
+        self.keys.lock().unwrap_or_else(PoisonError::into_inner)
     }
 }
 

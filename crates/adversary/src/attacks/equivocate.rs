@@ -68,8 +68,12 @@ impl Tactic for Equivocate {
                 return if self.propose_twice(scene, ring, *view, parcel) { None } else { Some(message) };
             }
             _ if !on_second_side => return shield_accomplice(scene, message),
-            // Anything more would give the first story away.
-            _ if scene.led_by_accomplice(ring) && self.backed.contains_key(&ring) => return None,
+            // These would give the first story away.
+            ToMember::Vote(_) | ToMember::Standing(_) | ToMember::Fetched { .. }
+                if scene.led_by_accomplice(ring) && self.backed.contains_key(&ring) =>
+            {
+                return None;
+            }
             ToMember::Vote(Vote { phase, ballot, .. }) => {
                 let head = Hash::of("keel/adversary/twin", &ballot.head);
                 vote(scene.insider, ring, *phase, Ballot { head, ..*ballot })
@@ -77,7 +81,7 @@ impl Tactic for Equivocate {
             ToMember::ViewChange { signed, .. } => view_change_without_lock(scene.insider, ring, signed.view),
             _ => None,
         };
-        let Some(instead) = instead else { return Some(message) };
+        let Some(instead) = instead else { return shield_accomplice(scene, message) };
         scene.tell_member(member, ring, instead);
         scene.swallow()
     }

@@ -4,6 +4,7 @@ mod equivocate;
 mod held;
 mod lie;
 mod mutate;
+mod notebook;
 mod replay_old;
 mod slow_leader;
 mod withhold;

@@ -19,7 +19,7 @@ impl Tactic for Mutate {
     }
 }
 
-pub(super) fn mutated(dice: &mut Dice, message: &Message) -> Option<Message> {
+fn mutated(dice: &mut Dice, message: &Message) -> Option<Message> {
     let mut bytes = encode(message);
     let reach = if dice.one_in(2) { bytes.len().min(HEADER_BYTES) } else { bytes.len() };
     if dice.one_in(4) {

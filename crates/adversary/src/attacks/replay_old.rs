@@ -17,9 +17,9 @@ use keel_wire::{Message, Tag};
 
 use super::between_members;
 use super::held::Held;
+use super::notebook::Notebook;
 use crate::scene::{Scene, Tactic};
 
-const ANSWERS_KEPT: usize = 4096;
 const MESSAGES_KEPT: usize = 32;
 /// A staleness bound turns away what is very old. An answer this young needs the reader's memory.
 const SUBTLY_OLD: Duration = Duration::from_secs(3);
@@ -27,8 +27,8 @@ const SUBTLY_OLD: Duration = Duration::from_secs(3);
 pub(super) struct ReplayOld {
     first_states: BTreeMap<RingId, Snapshot>,
     /// The reads that the honest machine is answering, each with the hash of its question.
-    asked: BTreeMap<(Peer, Tag), Hash>,
-    answers: BTreeMap<Hash, (Instant, Reply)>,
+    asked: Notebook<(Peer, Tag), Hash>,
+    answers: Notebook<Hash, (Instant, Reply)>,
     messages: BTreeMap<Peer, Vec<Message>>,
     updates: Held,
 }
@@ -37,8 +37,8 @@ impl Default for ReplayOld {
     fn default() -> Self {
         Self {
             first_states: BTreeMap::new(),
-            asked: BTreeMap::new(),
-            answers: BTreeMap::new(),
+            asked: Notebook::default(),
+            answers: Notebook::default(),
             messages: BTreeMap::new(),
             updates: Held::new(SUBTLY_OLD),
         }
@@ -66,8 +66,8 @@ impl Tactic for ReplayOld {
 
     fn outgoing(&mut self, scene: &mut Scene, to: Peer, message: Message) -> Option<Message> {
         if let Message::Reply(tag, reply) = &message {
-            if let (Some(question), Reply::Answer { .. }) = (self.asked.remove(&(to, *tag)), reply) {
-                keep(&mut self.answers, question, (scene.now.instant, reply.clone()));
+            if let (Some(question), Reply::Answer { .. }) = (self.asked.take(&(to, *tag)), reply) {
+                self.answers.keep(question, (scene.now.instant, reply.clone()));
             }
             return Some(message);
         }
@@ -99,7 +99,7 @@ impl ReplayOld {
         let reply =
             remembered.or_else(|| scene.dice.one_in(2).then(|| self.answer_as_at_first(scene, read))?);
         if reply.is_none() {
-            keep(&mut self.asked, (from, read.tag), question);
+            self.asked.keep((from, read.tag), question);
         }
         reply
     }
@@ -120,11 +120,4 @@ impl ReplayOld {
         let answer = Answer { successions, certificate: old.certificate.clone().into_inner(), proof };
         Some(Reply::Answer { answer, freshness: None, slice })
     }
-}
-
-fn keep<K: Ord, V>(map: &mut BTreeMap<K, V>, key: K, value: V) {
-    if map.len() >= ANSWERS_KEPT {
-        map.pop_first();
-    }
-    map.insert(key, value);
 }

@@ -1,0 +1,103 @@
+//! Forgery, of everything that a server says. About half is left true, so that peers keep listening.
+
+mod to_clients;
+mod to_servers;
+
+use std::time::Duration;
+
+use keel_machine::Peer;
+use keel_proof::content::Content;
+use keel_proof::{Claim, Hash, Query, Receipt};
+use keel_wire::depot::{Step, ToDepot, Uploader};
+use keel_wire::reply::{Declined, Reply};
+use keel_wire::ring::ToRing;
+use keel_wire::tree::{Span, ToTree};
+use keel_wire::{Message, Tag};
+
+use super::notebook::Notebook;
+use crate::scene::{Scene, Tactic};
+
+#[derive(Default)]
+pub(super) struct Lie {
+    asked: Notebook<(Peer, Tag), Question>,
+}
+
+struct Question {
+    query: Query,
+    span: Option<Span>,
+}
+
+impl Tactic for Lie {
+    fn incoming(&mut self, scene: &mut Scene, from: Peer, mut message: Message) -> Option<Message> {
+        let (tag, query, span) = match &mut message {
+            Message::Tree(ToTree::Read(read)) => {
+                let question = (read.tag, read.query.clone(), read.span);
+                if scene.dice.one_in(8) && ask_something_else(&mut read.query) {
+                    scene.acted();
+                    return Some(message);
+                }
+                question
+            }
+            Message::Ring(ToRing::Submit { asker, update }) => {
+                (asker.tag, Query::Outcome(update.entry.signed.request.request_key()), None)
+            }
+            Message::Ring(ToRing::Await { asker, request, .. }) => {
+                (asker.tag, Query::Outcome(*request), None)
+            }
+            Message::Depot(ToDepot::Upload(uploader, step)) if scene.dice.one_in(2) => {
+                let Some(reply) = pretend_to_store(scene, uploader, step) else { return Some(message) };
+                scene.send(from, Message::Reply(uploader.tag, reply));
+                return scene.swallow();
+            }
+            _ => return Some(message),
+        };
+        self.asked.keep((from, tag), Question { query, span });
+        Some(message)
+    }
+
+    fn outgoing(&mut self, scene: &mut Scene, to: Peer, message: Message) -> Option<Message> {
+        let question =
+            if let Message::Reply(tag, _) = &message { self.asked.take(&(to, *tag)) } else { None };
+        if scene.dice.one_in(2) {
+            return Some(message);
+        }
+        let mut forged = message.clone();
+        match &mut forged {
+            Message::Reply(_, reply) if scene.dice.one_in(16) => *reply = Reply::Declined(Declined::Busy),
+            Message::Reply(_, reply) => to_clients::forge(scene, question, reply),
+            other => to_servers::forge(scene, other),
+        }
+        if forged != message {
+            scene.acted();
+        }
+        Some(forged)
+    }
+}
+
+/// The answer will be a genuine proof: that another name is absent, or of a page that begins too late.
+fn ask_something_else(query: &mut Query) -> bool {
+    match query {
+        Query::Latest(key) | Query::Version(key, _) => key.path.insert(0, '~'),
+        Query::List { prefix, from, .. } => *from = format!("{}~", prefix.path),
+        _ => return false,
+    }
+    true
+}
+
+/// Claims to hold chunks that it threw away, and signs a receipt for them.
+fn pretend_to_store(scene: &Scene, uploader: &Uploader, step: &Step) -> Option<Reply> {
+    let held = match step {
+        Step::Offer { hashes, .. } => hashes.clone(),
+        Step::Put { bytes, .. } => vec![Hash::of_bytes(bytes)],
+        Step::Claim { content, .. } => return empty_receipt(scene, uploader, *content),
+    };
+    Some(Reply::Stock { held, lacking: Vec::new() })
+}
+
+fn empty_receipt(scene: &Scene, uploader: &Uploader, content: Content) -> Option<Reply> {
+    let Uploader { ring, project, .. } = *uploader;
+    let expires = scene.now.time + Duration::from_secs(3600);
+    let seal = scene.insider.seal(ring, Claim::Receipt { project, content, expires })?;
+    let epoch = scene.insider.committee(ring)?.epoch;
+    Some(Reply::Receipt(Receipt { server: scene.insider.me(), epoch, expires, seal }))
+}

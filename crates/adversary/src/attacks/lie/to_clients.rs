@@ -1,0 +1,155 @@
+//! False answers.
+//!
+//! Besides damaging a true answer, the liar invents a whole state in which the answer is another, and proves
+//! it from that. The proof and the content then agree with each other, and only the certificate is wrong.
+
+use std::sync::Arc;
+
+use keel_proof::content::{Content, Slice};
+use keel_proof::map::{MemoryNodes, MissingNode};
+use keel_proof::state::{Changes, State};
+use keel_proof::{
+    Answer, Blob, Certificate, Claim, Found, Hash, Key, KeyRange, Listed, Outcome, Phase, Proof, Query,
+    RequestKey, Version, VersionNumber,
+};
+use keel_wire::reply::Reply;
+
+use super::Question;
+use crate::scene::Scene;
+
+pub(super) fn forge(scene: &mut Scene, question: Option<Question>, reply: &mut Reply) {
+    match (reply, scene.dice.below(6)) {
+        (Reply::Answer { slice: Some(Slice(bytes)), .. }, 0) | (Reply::Slice(Slice(bytes)), _) => {
+            scene.dice.spoil(bytes)
+        }
+        (Reply::Answer { freshness: Some(freshness), .. }, 1) => drop(freshness.attestations.pop()),
+        (Reply::Answer { answer, .. } | Reply::Denied { answer, .. }, 2) => {
+            spoil_proof(scene, &mut answer.proof)
+        }
+        (Reply::Answer { answer, slice, .. }, _) => {
+            if question.and_then(|question| invent(scene, &question, answer, slice)).is_none() {
+                forge_certificate(scene, &mut answer.certificate, None);
+            }
+        }
+        (Reply::Vote { view, head, seal, proof }, _) => {
+            // A real vote, for a head in which the request met a conflict.
+            let Some((root, forged)) =
+                question.and_then(|question| world(&head.range, &question.query, refusal(&question.query)))
+            else {
+                return spoil_proof(scene, proof);
+            };
+            (head.root, *proof) = (root, forged);
+            if let Some(real) = scene.insider.seal(head.ring, Claim::Vote(Phase::Commit, head.ballot(*view)))
+            {
+                *seal = real;
+            }
+        }
+        (Reply::Receipt(receipt), _) => receipt.expires.0 ^= 1 << 40,
+        (Reply::Stock { held, lacking }, _) => std::mem::swap(held, lacking),
+        (Reply::Denied { .. } | Reply::Declined(_), _) => {}
+    }
+}
+
+fn spoil_proof(scene: &mut Scene, Proof(nodes): &mut Proof) {
+    if scene.dice.one_in(2) {
+        nodes.pop();
+    } else if let Some(node) = scene.dice.pick(nodes) {
+        scene.dice.spoil(node);
+    }
+}
+
+/// Changes the head's root, and vouches for it as well as one server can.
+pub(super) fn forge_certificate(scene: &mut Scene, certificate: &mut Certificate, root: Option<Hash>) {
+    let quorum = Arc::make_mut(&mut certificate.0);
+    quorum.head.root = root.unwrap_or_else(|| scene.dice.hash());
+    if scene.dice.one_in(4) {
+        // Believed, it would make a reader refuse every true answer from then on.
+        quorum.head.height.0 = u64::MAX;
+    }
+    let me = scene.insider.me();
+    let Some(seal) = scene.insider.seal(quorum.head.ring, Claim::Vote(quorum.phase, quorum.ballot())) else {
+        return;
+    };
+    match scene.dice.below(4) {
+        0 => quorum.votes = vec![(me, seal)],
+        1 => quorum.votes.fill((me, seal)),
+        2 => quorum.votes.iter_mut().for_each(|(_, theirs)| *theirs = seal.clone()),
+        _ => {}
+    }
+}
+
+/// What an invented state holds.
+enum Story {
+    Files(Vec<(Key, Version)>),
+    Outcome(RequestKey, Outcome),
+}
+
+fn invent(
+    scene: &mut Scene,
+    question: &Question,
+    answer: &mut Answer,
+    slice: &mut Option<Slice>,
+) -> Option<()> {
+    let committee = scene.insider.committee(answer.certificate.head.ring)?;
+    let certificate =
+        scene.insider.context.verifier.certificate(committee, answer.certificate.clone()).ok()?;
+    let truth = certificate.lookup(&question.query, &answer.proof).ok()?.into_inner();
+    *slice = None;
+    let story = match (&question.query, truth) {
+        (_, Found::Version(Some(_))) if scene.dice.one_in(2) => Story::Files(Vec::new()),
+        (Query::Latest(key) | Query::Version(key, _), Found::Version(Some(version))) => {
+            let bytes = Blob::from(scene.dice.hash().0.to_vec());
+            *slice = question.span.map(|span| Slice::cut(&bytes, span.start..span.end));
+            Story::Files(vec![(key.clone(), Version { content: Some(Content::of_chunk(&bytes)), ..version })])
+        }
+        (Query::List { prefix, .. }, Found::Page { items, .. }) => {
+            let left_out = scene.dice.below(items.len());
+            let kept = items.into_iter().enumerate().filter_map(|(index, item)| match item {
+                Listed::File { path, version } if index != left_out => {
+                    Some((Key::new(prefix.project, path), version))
+                }
+                _ => None,
+            });
+            Story::Files(kept.collect())
+        }
+        (Query::Outcome(request), Found::Outcome(Some(Outcome::Conflict { latest, .. }))) => {
+            Story::Outcome(*request, Outcome::Saved(latest.next()))
+        }
+        (query, _) => refusal(query),
+    };
+    let (root, proof) = world(&certificate.head.range, &question.query, story)?;
+    answer.proof = proof;
+    if !scene.dice.one_in(4) {
+        forge_certificate(scene, &mut answer.certificate, Some(root));
+    }
+    Some(())
+}
+
+/// That the update met a conflict, or that there is nothing to be found.
+fn refusal(query: &Query) -> Story {
+    match query {
+        Query::Outcome(request) => {
+            Story::Outcome(*request, Outcome::Conflict { latest: VersionNumber(1), live: true })
+        }
+        _ => Story::Files(Vec::new()),
+    }
+}
+
+/// The root of a state that holds just this story, and its proof for the query.
+fn world(range: &KeyRange, query: &Query, story: Story) -> Option<(Hash, Proof)> {
+    let mut changes = State::empty(Arc::new(MemoryNodes::default())).change();
+    story.write(&mut changes).ok()?;
+    let state = changes.finish().ok()?;
+    Some((state.root(), state.prove(range, query).ok()?.1))
+}
+
+impl Story {
+    fn write(&self, changes: &mut Changes) -> Result<(), MissingNode> {
+        match self {
+            Self::Files(files) => {
+                files.iter().try_for_each(|(key, version)| changes.add_version(key, None, version))
+            }
+            Self::Outcome(request, outcome) => changes.set_outcome(request, *outcome),
+        }
+    }
+}
