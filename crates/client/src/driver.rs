@@ -89,6 +89,7 @@ impl Driver {
                 link.warm();
                 dialled.insert(server);
             }
+            self.link(server, Lane::Bulk).inspect(|link| link.warm());
         }
         let _ = self.settled.subscribe().wait_for(|settled| dialled.is_subset(settled)).await;
     }

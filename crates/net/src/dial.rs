@@ -15,6 +15,7 @@ use tokio_rustls::TlsConnector;
 
 use crate::hello::{GREETING_BYTES, Hello, Welcome};
 use crate::outbox::Outbox;
+use crate::strands::Traffic;
 use crate::{Endpoint, Frame, LinkError, Meter, entropy, frame, socket, tls};
 
 /// Covers the kernel's first repeat of a lost SYN. Its later ones are slower than dialling afresh.
@@ -42,8 +43,8 @@ pub enum LinkEvent {
     Down(LinkError),
 }
 
-/// A link to one server. Dropping it closes it.
-pub struct Dialled {
+/// One connection of a link. Dropping it closes it.
+pub(crate) struct Strand {
     shared: Arc<Shared>,
     task: AbortHandle,
 }
@@ -54,6 +55,8 @@ struct Shared {
     /// Set by any use, and cleared by the task when it dials or looks for idleness.
     used: AtomicBool,
     wake: Notify,
+    /// Neither, if it is idle or on its first dial.
+    up: AtomicBool,
     down: AtomicBool,
 }
 
@@ -65,10 +68,17 @@ struct Task {
     connector: TlsConnector,
     hello: Frame,
     meter: Arc<Meter>,
+    traffic: Arc<Traffic>,
 }
 
-impl Dialled {
-    pub(crate) fn spawn(from: &Endpoint, to: &Server, hello: Hello, on_event: OnEvent) -> Self {
+impl Strand {
+    pub fn spawn(
+        from: &Endpoint,
+        to: &Server,
+        hello: Hello,
+        traffic: Arc<Traffic>,
+        on_event: OnEvent,
+    ) -> Self {
         let shared = Arc::<Shared>::default();
         let task = Task {
             shared: Arc::clone(&shared),
@@ -76,40 +86,41 @@ impl Dialled {
             connector: from.credentials.connector(to.identity),
             hello: Frame::of(&hello).expect("a greeting is small"),
             meter: Arc::clone(from.meter()),
+            traffic,
         };
         Self { shared, task: tokio::spawn(task.run(on_event)).abort_handle() }
     }
 
-    /// Queues a message. False if it is too large, or if the link is too far behind.
-    pub fn send(&self, message: &Message) -> bool {
-        Frame::new(message).is_some_and(|frame| self.send_frame(frame))
-    }
-
-    pub fn send_frame(&self, frame: Frame) -> bool {
+    pub fn send(&self, frame: Frame) -> bool {
         let queued = self.shared.outbox.push(frame, Instant::now());
         self.warm();
         queued
     }
 
-    /// Counts as a use: the link is dialled if need be, and stays open for a while.
     pub fn warm(&self) {
         if !self.shared.used.swap(true, SeqCst) {
             self.shared.wake.notify_one();
         }
     }
 
-    /// Whether the latest dial or connection failed, and none has succeeded since.
     pub fn is_down(&self) -> bool {
         self.shared.down.load(SeqCst)
     }
 
-    /// Waits until the queue is short, so that a sender of much content does not overflow it.
+    pub fn is_up(&self) -> bool {
+        self.shared.up.load(SeqCst)
+    }
+
+    pub fn backlog(&self) -> usize {
+        self.shared.outbox.backlog()
+    }
+
     pub async fn room(&self) {
         self.shared.outbox.room().await;
     }
 }
 
-impl Drop for Dialled {
+impl Drop for Strand {
     fn drop(&mut self) {
         self.task.abort();
     }
@@ -125,6 +136,7 @@ impl Task {
             }
             // Boxed, so that a link which is not connected holds no room for a connection.
             let Err(error) = Box::pin(self.converse(&mut on_event)).await;
+            shared.up.store(false, SeqCst);
             let was_down = shared.down.swap(error != LinkError::Idle, SeqCst);
             on_event(LinkEvent::Down(error));
 
@@ -156,10 +168,12 @@ impl Task {
         let welcome = timeout(HANDSHAKE, frame::read(&mut reader, GREETING_BYTES)).await??;
         frame::decode::<Welcome>(&welcome)??;
         self.shared.down.store(false, SeqCst);
+        self.shared.up.store(true, SeqCst);
         on_event(LinkEvent::Up);
         loop {
             let body = frame::read(&mut reader, FRAME_BYTES).await?;
             self.meter.count_received(&body);
+            self.traffic.count(body.len());
             self.shared.used.store(true, SeqCst);
             on_event(LinkEvent::Message(frame::decode(&body)?));
         }

@@ -16,6 +16,8 @@ pub(crate) struct Hello {
     pub version: u16,
     pub cluster: ClusterId,
     pub lane: Lane,
+    /// Which of the link's connections this is.
+    pub strand: u8,
     pub dialer: Dialer,
 }
 

@@ -1,6 +1,6 @@
 //! Links: length-framed [`Message`](keel_wire::Message)s over mutual TLS with pinned keys.
 //!
-//! - A link is one connection for one [`Lane`](keel_wire::Lane), so a vote never queues behind content.
+//! - Each [`Lane`](keel_wire::Lane) has a link of its own, so a vote never queues behind content.
 //! - Servers send only on links that they dialled. A client is answered on the link that it dialled.
 //! - Sending never waits, and is best effort. Receiving waits, which slows the sender through TCP.
 //! - Whatever a peer does, it costs a bounded amount of memory and a bounded number of sockets.
@@ -17,16 +17,18 @@ mod hello;
 mod network;
 mod outbox;
 mod socket;
+mod strands;
 mod tls;
 mod wan;
 
 pub use accept::Inbox;
 pub use clock::{now, sleep_until};
-pub use dial::{Dialled, LinkEvent};
+pub use dial::LinkEvent;
 pub use endpoint::{Endpoint, Meter, entropy, random_key};
 pub use error::LinkError;
 pub use frame::Frame;
 pub use hello::{Dialer, Refusal};
 pub use network::Network;
 pub use socket::listen;
+pub use strands::Dialled;
 pub use wan::Wan;

@@ -85,6 +85,10 @@ impl Outbox {
         self.frames.lock().is_empty()
     }
 
+    pub fn backlog(&self) -> usize {
+        self.bytes.load(SeqCst)
+    }
+
     pub async fn room(&self) {
         loop {
             let drained = self.drained.notified();

@@ -62,6 +62,7 @@ impl World {
             // A fellow member may need a batch from us at any moment, with no time for a handshake.
             if let (Peer::Server(member), Message::Ring(ToRing::Pulse(_))) = (to, message) {
                 self.network.warm(member, Lane::Batches);
+                self.network.warm(member, Lane::Bulk);
             }
         }
     }

@@ -27,6 +27,7 @@ use self::reader::Reader;
 use crate::dial::{HANDSHAKE, IDLE, unused_for};
 use crate::hello::{GREETING_BYTES, Hello, Welcome};
 use crate::outbox::Outbox;
+use crate::strands::STRANDS;
 use crate::wan::Path;
 use crate::{Endpoint, Frame, LinkError, Meter, Refusal, Wan, frame, socket, tls};
 
@@ -57,7 +58,7 @@ pub(crate) struct Acceptor<I> {
     inbox: Arc<I>,
     /// By the number of the connection, so oldest first.
     handshakes: Mutex<BTreeMap<u64, Lease>>,
-    servers: Mutex<HashMap<(ServerId, Lane), Lease>>,
+    servers: Mutex<HashMap<(ServerId, Lane, u8), Lease>>,
     clients: Arc<Clients>,
     arriving: Semaphore,
 }
@@ -114,7 +115,7 @@ impl<I: Inbox> Acceptor<I> {
         match hello.dialer.server {
             Some(server) => {
                 let (lease, replaced) = oneshot::channel();
-                self.servers.lock().insert((server, hello.lane), lease);
+                self.servers.lock().insert((server, hello.lane, hello.strand % STRANDS), lease);
                 let outbox = welcoming(Outbox::default(), path.as_ref());
                 tokio::select! {
                     ended = self.converse(connection, Peer::Server(server), &outbox, path.as_ref()) => ended,

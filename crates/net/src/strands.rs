@@ -1,0 +1,123 @@
+//! A link to one server: one connection, or for [`Lane::Bulk`] several while large frames flow.
+//!
+//! With stock TCP settings one connection carries a few megabytes in a round trip, which is far from
+//! filling a long path. Frames take turns on the strands, and so do the replies to them.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use keel_proof::Server;
+use keel_wire::{Lane, Message};
+use parking_lot::Mutex;
+
+use crate::dial::Strand;
+use crate::hello::Hello;
+use crate::{Endpoint, Frame, LinkEvent};
+
+pub(crate) const STRANDS: u8 = 8;
+
+/// A link widens when this much has passed, either way and in large frames, within one period.
+const WIDEN_BYTES: usize = 4 * 1024 * 1024;
+const LARGE_BYTES: usize = 128 * 1024;
+const PERIOD: Duration = Duration::from_secs(1);
+const WIDE_FOR: Duration = Duration::from_secs(5);
+
+/// Dropping it closes it.
+pub struct Dialled {
+    /// Only the first tells of going up and down.
+    strands: Vec<Strand>,
+    traffic: Arc<Traffic>,
+}
+
+#[derive(Default)]
+pub(crate) struct Traffic(Mutex<Recent>);
+
+#[derive(Default)]
+struct Recent {
+    since: Option<Instant>,
+    bytes: usize,
+    wide_until: Option<Instant>,
+    turn: usize,
+}
+
+impl Dialled {
+    pub(crate) fn spawn(
+        from: &Endpoint,
+        to: &Server,
+        hello: Hello,
+        on_event: impl FnMut(LinkEvent) + Send + 'static,
+    ) -> Self {
+        let (on_event, traffic) = (Arc::new(Mutex::new(on_event)), Arc::default());
+        let spawn = |strand| {
+            let on_event = Arc::clone(&on_event);
+            let tell = move |event| {
+                if strand == 0 || matches!(event, LinkEvent::Message(_)) {
+                    on_event.lock()(event);
+                }
+            };
+            Strand::spawn(from, to, Hello { strand, ..hello }, Arc::clone(&traffic), Box::new(tell))
+        };
+        let strands = (0..if hello.lane == Lane::Bulk { STRANDS } else { 1 }).map(spawn).collect();
+        Self { strands, traffic }
+    }
+
+    /// Queues a message. False if it is too large, or if the link is too far behind.
+    pub fn send(&self, message: &Message) -> bool {
+        Frame::new(message).is_some_and(|frame| self.send_frame(frame))
+    }
+
+    pub fn send_frame(&self, frame: Frame) -> bool {
+        self.traffic.count(frame.bytes().len());
+        self.choose().send(frame)
+    }
+
+    /// Counts as a use: the link is dialled if need be, and stays open for a while.
+    pub fn warm(&self) {
+        self.strands[0].warm();
+    }
+
+    /// Whether the latest dial or connection failed, and none has succeeded since.
+    pub fn is_down(&self) -> bool {
+        self.strands[0].is_down()
+    }
+
+    /// Waits until the queue is short, so that a sender of much content does not overflow it.
+    pub async fn room(&self) {
+        self.strands[0].room().await;
+    }
+
+    /// No frame waits for a further strand to be dialled, nor behind a long queue on one.
+    fn choose(&self) -> &Strand {
+        let turn = (self.strands.len() > 1 && !self.is_down()).then(|| self.traffic.next_turn()).flatten();
+        let Some(turn) = turn else { return &self.strands[0] };
+        self.strands.iter().for_each(Strand::warm);
+        let in_turn = self.strands.iter().cycle().skip(turn % self.strands.len()).take(self.strands.len());
+        in_turn
+            .filter(|strand| strand.is_up())
+            .min_by_key(|strand| strand.backlog())
+            .unwrap_or(&self.strands[0])
+    }
+}
+
+impl Traffic {
+    pub fn count(&self, bytes: usize) {
+        if bytes < LARGE_BYTES {
+            return;
+        }
+        let (mut recent, now) = (self.0.lock(), Instant::now());
+        if recent.since.is_none_or(|since| now > since + PERIOD) {
+            (recent.since, recent.bytes) = (Some(now), 0);
+        }
+        recent.bytes += bytes;
+        if recent.bytes >= WIDEN_BYTES {
+            recent.wide_until = Some(now + WIDE_FOR);
+        }
+    }
+
+    /// `None` while one strand will do.
+    fn next_turn(&self) -> Option<usize> {
+        let mut recent = self.0.lock();
+        recent.turn = recent.turn.wrapping_add(1);
+        recent.wide_until.is_some_and(|until| Instant::now() < until).then_some(recent.turn)
+    }
+}
