@@ -77,9 +77,7 @@ impl Holding {
 
     fn advance(&mut self, turn: &mut Turn, snapshot: Snapshot, blocks: Vec<Arc<Block>>) {
         self.learn(&snapshot.lineage);
-        if self.current {
-            self.reads.on_advance(turn, &snapshot);
-        }
+        self.reads.on_advance();
         match &mut self.chain {
             Some(chain) => chain.advance(turn.now.instant, snapshot, blocks),
             None => self.chain = Some(Chain::new(snapshot)),

@@ -33,6 +33,8 @@ const QUERY_BYTES: usize = 4096;
 pub struct Reads {
     /// Oldest first.
     held: VecDeque<(Instant, Reader)>,
+    /// Whether the head has moved since the last poll.
+    advanced: bool,
     pub rounds: Rounds,
     pub contents: Contents,
     /// Whether a lookup met a node that our disk has lost.
@@ -55,7 +57,8 @@ pub struct ChunkRead {
 
 impl Reads {
     pub fn new() -> Self {
-        Self { held: VecDeque::new(), rounds: Rounds::default(), contents: Contents::new(), damaged: false }
+        let (held, rounds) = Default::default();
+        Self { held, advanced: false, rounds, contents: Contents::new(), damaged: false }
     }
 
     pub fn on_read(&mut self, turn: &mut Turn, snapshot: &Snapshot, link: Link, read: Box<Read>) {
@@ -94,8 +97,12 @@ impl Reads {
         }
     }
 
+    pub fn on_advance(&mut self) {
+        self.advanced = true;
+    }
+
     /// Answers the held reads that this new head is good for.
-    pub fn on_advance(&mut self, turn: &mut Turn, snapshot: &Snapshot) {
+    fn release(&mut self, turn: &mut Turn, snapshot: &Snapshot) {
         for (until, reader) in std::mem::take(&mut self.held) {
             if reader.accepts(&snapshot.certificate.head) {
                 self.answer(turn, snapshot, reader, None);
@@ -118,6 +125,9 @@ impl Reads {
             reader.decline(turn, behind());
         }
         let Some(snapshot) = snapshot else { return self.rounds.abandon(turn) };
+        if std::mem::take(&mut self.advanced) {
+            self.release(turn, snapshot);
+        }
         for (reader, freshness) in self.rounds.poll(turn, snapshot) {
             if reader.accepts(&snapshot.certificate.head) {
                 self.answer(turn, snapshot, reader, Some(freshness));
