@@ -15,8 +15,9 @@ const WINDOW_BYTES: u64 = 4 << 20;
 const WINDOW_CHUNKS: usize = 1024;
 /// Beyond this the descent waits for us.
 const QUEUE: usize = 8192;
-/// Chunks looked up on our disk in one poll.
-const STEPS: usize = 256;
+/// How much of our own disk one poll reads, and what a lookup counts as.
+const POLL_BYTES: usize = 1 << 20;
+const LOOKUP_BYTES: usize = 4096;
 /// A guess: an index does not say how large its child indexes are.
 const INDEX_BYTES: u64 = 16 << 10;
 
@@ -61,28 +62,24 @@ impl Refill {
 
     pub fn receive(&mut self, turn: &mut Turn, from: ServerId, chunk: ChunkId, bytes: Option<Blob>) {
         let Some((bytes, waiters)) = self.pulls.receive(turn, from, chunk, bytes) else { return };
-        for wanted in waiters {
-            self.bytes_in_flight -= wanted.bytes;
-            if let Some(walk) = wanted.parked {
-                self.open(chunk.project, *walk, &bytes);
+        self.bytes_in_flight -= waiters.iter().map(|wanted| wanted.bytes).sum::<u64>();
+        self.keep(turn, chunk, bytes, waiters);
+    }
+
+    fn keep(&mut self, turn: &mut Turn, chunk: ChunkId, bytes: Blob, waiters: Vec<Wanted>) {
+        for mut walk in waiters.into_iter().filter_map(|wanted| wanted.parked) {
+            // A malformed index is its author's fault, and leads to nothing that anyone could read.
+            if walk.open(&bytes).is_ok() {
+                self.queue.push_front((chunk.project, *walk));
             }
         }
         turn.out.push(Action::Write(Write::Chunk(chunk, bytes)));
     }
 
-    /// A malformed index is its author's fault, and leads to nothing that anyone could read.
-    fn open(&mut self, project: ProjectId, mut walk: Walk, index: &[u8]) {
-        if walk.open(index).is_ok() {
-            self.queue.push_front((project, walk));
-        }
-    }
-
     pub fn poll(&mut self, turn: &mut Turn, committee: &Committee) {
-        for _ in 0..STEPS {
-            if !self.can_go_on() {
-                break;
-            }
-            self.step(turn);
+        let mut cost = 0;
+        while cost < POLL_BYTES && self.can_go_on() {
+            cost += self.step(turn);
         }
         let place = turn.place;
         for failure in self.pulls.poll(turn, || place.members(committee)) {
@@ -90,28 +87,26 @@ impl Refill {
         }
     }
 
-    fn step(&mut self, turn: &Turn) {
-        let Some((project, mut walk)) = self.queue.pop_front() else { return };
-        let disk = &turn.place.context.disk;
-        match walk.need() {
-            None => {}
+    /// Takes the next chunk, and gives what that cost.
+    fn step(&mut self, turn: &mut Turn) -> usize {
+        let Some((project, mut walk)) = self.queue.pop_front() else { return 0 };
+        let (hash, wanted) = match walk.need() {
+            None => return 0,
+            Some(Need::Index(hash)) => (hash, Wanted { bytes: INDEX_BYTES, parked: Some(Box::new(walk)) }),
             Some(Need::Data(piece)) => {
                 self.queue.push_front((project, walk));
-                let chunk = ChunkId { project, hash: piece.hash };
-                if !disk.keeps(&chunk) {
-                    self.want(turn, chunk, Wanted { bytes: piece.size, parked: None });
-                }
+                (piece.hash, Wanted { bytes: piece.size, parked: None })
             }
-            Some(Need::Index(hash)) => {
-                let chunk = ChunkId { project, hash };
-                match disk.chunk(&chunk).filter(|_| disk.keeps(&chunk)) {
-                    Some(index) => self.open(project, walk, &index),
-                    None => {
-                        self.want(turn, chunk, Wanted { bytes: INDEX_BYTES, parked: Some(Box::new(walk)) })
-                    }
-                }
-            }
-        }
+        };
+        let chunk = ChunkId { project, hash };
+        let Some(bytes) = turn.place.context.disk.chunk(&chunk) else {
+            self.want(turn, chunk, wanted);
+            return LOOKUP_BYTES;
+        };
+        // It may be only cached, or another part's write that is not yet synced. The disk drops a duplicate.
+        let cost = LOOKUP_BYTES + bytes.len();
+        self.keep(turn, chunk, bytes, vec![wanted]);
+        cost
     }
 
     fn want(&mut self, turn: &Turn, chunk: ChunkId, wanted: Wanted) {
