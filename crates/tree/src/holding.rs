@@ -25,6 +25,9 @@ const CUT_OFF: Duration = Duration::from_secs(3);
 /// Between a follower's checkpoints, and up to as long again at random. It bounds the nodes in memory.
 const CHECKPOINT_EVERY: Duration = Duration::from_secs(10);
 
+/// A `Behind` this soon after a `Copied` crossed it on the way. If it is meant, it is repeated.
+const CROSSING: Duration = Duration::from_millis(200);
+
 pub struct Holding {
     /// The newest known, which may be ahead of the chain's.
     lineage: Lineage,
@@ -34,6 +37,7 @@ pub struct Holding {
     damaged: bool,
     following: Option<Following>,
     transfer: Option<Transfer>,
+    crossing_until: Instant,
     demand: Demand,
     feed: Feed,
     supply: Supply,
@@ -57,6 +61,7 @@ impl Holding {
             damaged: false,
             following: None,
             transfer: None,
+            crossing_until: Instant::default(),
             demand: Demand::default(),
             feed: Feed::default(),
             supply: Supply::default(),
@@ -125,6 +130,9 @@ impl Holding {
     }
 
     pub fn on_behind(&mut self, turn: &mut Turn, lineage: &Lineage, damaged: bool) {
+        if !turn.passed(self.crossing_until) {
+            return;
+        }
         self.learn(lineage);
         (self.current, self.following) = (false, None);
         if self.transfer.is_none() || damaged && !self.damaged {
@@ -143,6 +151,7 @@ impl Holding {
             following.parent.on_copied(turn);
             (following.cut_off_at, following.stored) = (turn.after(CUT_OFF), snapshot.state.root());
         } else {
+            self.crossing_until = turn.after(CROSSING);
             turn.out.push(Action::Tell(Part::Ring, Event::Copied(snapshot.clone())));
         }
         if self.chain.as_ref().is_none_or(|chain| chain.head().height <= snapshot.certificate.head.height) {
