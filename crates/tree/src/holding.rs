@@ -125,7 +125,8 @@ impl Holding {
 /// What the rest of this server tells.
 impl Holding {
     pub fn on_certified(&mut self, turn: &mut Turn, snapshot: Snapshot, blocks: Vec<Arc<Block>>) {
-        (self.current, self.following) = (true, None);
+        self.stop_following();
+        self.current = true;
         self.advance(turn, snapshot, blocks);
     }
 
@@ -134,7 +135,19 @@ impl Holding {
             return;
         }
         self.learn(lineage);
-        (self.current, self.following) = (false, None);
+        self.stop_following();
+        self.current = false;
+        self.copy_as_member(turn, damaged);
+    }
+
+    /// For a primary that followed the catalog, and now sits in it.
+    fn stop_following(&mut self) {
+        if self.following.take().is_some() {
+            self.transfer = None;
+        }
+    }
+
+    fn copy_as_member(&mut self, turn: &mut Turn, damaged: bool) {
         if self.transfer.is_none() || damaged && !self.damaged {
             self.damaged |= damaged;
             let members = turn.place.members(self.lineage.committee());
@@ -247,12 +260,16 @@ impl Holding {
         }
     }
 
-    /// A follower copies the state again, at its parent's next push. A member's ring part does that for it.
+    /// A follower copies the state again at its parent's next push. A member starts at once, since its ring
+    /// part may never touch the lost node, and goes on serving the rest.
     fn on_damage(&mut self, turn: &mut Turn) {
         turn.rare("lost a node of the map");
-        if let Some(following) = self.following.as_mut().filter(|_| !self.damaged) {
-            following.parent.mend();
-            (self.damaged, self.current) = (true, false);
+        match &mut self.following {
+            Some(following) => {
+                following.parent.mend();
+                (self.damaged, self.current, self.transfer) = (true, false, None);
+            }
+            None => self.copy_as_member(turn, true),
         }
     }
 }

@@ -140,6 +140,18 @@ fn a_member_mends_a_damaged_map() {
 }
 
 #[test]
+fn a_member_mends_damage_that_only_a_reader_meets() {
+    let mut world = with_files();
+    world.wipe(MEMBER);
+    let snapshot = copy(&mut world, false);
+    world.tell(MEMBER, Event::Certified { snapshot, blocks: Vec::new() });
+    damage(&world, MEMBER);
+    assert_eq!(world.served(MEMBER), None);
+    world.run(ms(2000));
+    assert_eq!(world.cat(MEMBER, "file 7"), b"7");
+}
+
+#[test]
 fn a_secondary_copies_when_it_is_empty_or_damaged_or_far_behind() {
     let mut world = with_files();
     let server = world.ranked(HOME)[0];
