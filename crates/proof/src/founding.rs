@@ -5,7 +5,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{Administrators, ClusterId, Committee, Epoch, Hash, KeyRange, Member, PublicKey, RingId};
-use crate::{ServerId, SiteId, Time, View};
+use crate::{Charter, ServerId, SiteId, Time, View};
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Founding {
@@ -52,7 +52,11 @@ pub struct RingPlan {
 
 impl Founding {
     pub fn cluster(&self) -> ClusterId {
-        ClusterId(Hash::of("keel/founding/1", self))
+        self.charter().cluster()
+    }
+
+    pub fn charter(&self) -> Charter {
+        Charter { administrators: self.administrators.clone(), layout: Hash::of("keel/layout/1", self) }
     }
 }
 

@@ -4,13 +4,15 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{Certificate, Committee, Epoch, Head, Invalid, Verifier};
+use crate::{Certificate, Command, Committee, Epoch, Head, Invalid, Mandate, Verifier};
 
 /// How one epoch gave way to the next.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Succession {
     /// The old members certified a last head that names their successors.
     Handover { certificate: Certificate, successors: Vec<Committee> },
+    /// The ring had no quorum, and the administrators named its last head and next members.
+    Recovery(Box<Mandate>),
 }
 
 /// Verified by construction. Clones are cheap.
@@ -22,10 +24,30 @@ pub struct Lineage {
 
 impl Succession {
     /// The head that the old epoch ended in, and that the new one builds on.
+    ///
+    /// # Panics
+    /// On a recovery that no [`Lineage`] would take.
     pub fn last_head(&self) -> &Head {
         match self {
             Self::Handover { certificate, .. } => &certificate.head,
+            Self::Recovery(mandate) => recovery(&mandate.order.command).expect("a verified recovery").0,
         }
+    }
+
+    fn ends(&self) -> Result<Epoch, Invalid> {
+        match self {
+            Self::Handover { certificate, .. } => Ok(certificate.head.epoch),
+            Self::Recovery(mandate) => {
+                Ok(Epoch(recovery(&mandate.order.command)?.1.epoch.0.saturating_sub(1)))
+            }
+        }
+    }
+}
+
+fn recovery(command: &Command) -> Result<(&Head, &Committee), Invalid> {
+    match command {
+        Command::Recover { last, next } => Ok((last, next)),
+        _ => Err(Invalid::Malformed("a recovery rests on some other order")),
     }
 }
 
@@ -52,7 +74,7 @@ impl Lineage {
     /// Follows as many of these successions as are new. Those before a bad one are kept.
     pub fn extend(&mut self, verifier: &Verifier, successions: &[Succession]) -> Result<(), Invalid> {
         for succession in successions {
-            if succession.last_head().epoch >= self.committee().epoch {
+            if succession.ends()? >= self.committee().epoch {
                 let next = self.successor(verifier, succession)?;
                 Arc::make_mut(&mut self.committees).push(Arc::new(next));
                 Arc::make_mut(&mut self.successions).push(succession.clone());
@@ -63,11 +85,24 @@ impl Lineage {
 
     fn successor(&self, verifier: &Verifier, succession: &Succession) -> Result<Committee, Invalid> {
         let current = self.committee();
-        let Succession::Handover { certificate, successors } = succession;
-        let certificate = verifier.certificate(current, certificate.clone())?;
-        if certificate.head.handover != Some(Head::digest_of_successors(successors)) {
-            return Err(Invalid::Malformed("a handover names other successors"));
-        }
+        let successors = match succession {
+            Succession::Handover { certificate, successors } => {
+                let certificate = verifier.certificate(current, certificate.clone())?;
+                if certificate.head.handover != Some(Head::digest_of_successors(successors)) {
+                    return Err(Invalid::Malformed("a handover names other successors"));
+                }
+                successors.as_slice()
+            }
+            Succession::Recovery(mandate) => {
+                let (last, next) = recovery(verifier.mandate(current.cluster, mandate)?.into_inner())?;
+                if (last.ring, next.cluster, &next.range) != (current.ring, current.cluster, &current.range)
+                    || last.epoch > current.epoch
+                {
+                    return Err(Invalid::Malformed("a recovery does not fit its ring"));
+                }
+                std::slice::from_ref(next)
+            }
+        };
         let next =
             successors.iter().find(|next| next.ring == current.ring && next.epoch == current.epoch.next());
         let next = next.ok_or(Invalid::Malformed("a handover does not continue its ring"))?;

@@ -6,6 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::catalog::Record;
 use crate::{ClusterId, Hash, Invalid, PublicKey, SecretKey, Signature, Verified, Verifier, VersionNumber};
+use crate::{Committee, Epoch, Head, RingId, ServerId, SiteId, Time};
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Administrators {
@@ -17,6 +18,30 @@ pub struct Administrators {
 pub enum Command {
     /// Writes records to the catalog. Each names the version that it replaces, or 0, against replay.
     Publish(Vec<(VersionNumber, Record)>),
+    Seat(Seating),
+    /// The members are to stop voting in this epoch for good.
+    Fence {
+        ring: RingId,
+        epoch: Epoch,
+    },
+    /// After a fence: the ring goes on from `last`, with these members.
+    Recover {
+        last: Box<Head>,
+        next: Box<Committee>,
+    },
+}
+
+/// One server is to take another's seat in a ring, once it has copied the data.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Seating {
+    pub ring: RingId,
+    pub leaver: ServerId,
+    pub joiner: ServerId,
+    pub site: SiteId,
+    pub identity: PublicKey,
+    /// The joiner's index among the members. 0 is the home.
+    pub place: u8,
+    pub expires: Time,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

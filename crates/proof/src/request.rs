@@ -11,7 +11,7 @@ use crate::limits::{INLINE_BYTES, METADATA_BYTES, PATH_BYTES};
 use crate::{
     ClusterId, Epoch, Hash, Invalid, Key, Metadata, Order, PublicKey, Receipt, RequestId, SecretKey,
 };
-use crate::{Signature, Time, Verified, Verifier, VersionNumber};
+use crate::{Mandate, Signature, Time, Verified, Verifier, VersionNumber};
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Request {
@@ -45,6 +45,12 @@ pub enum Op {
     Order(Box<Order>),
     /// A member that lost its vote log asks, under its identity key, to end this epoch for a new key.
     Rekey {
+        epoch: Epoch,
+        voting: PublicKey,
+    },
+    /// A server that has copied the ring's data asks, under its identity key, for the seat it was given.
+    Join {
+        mandate: Box<Mandate>,
         epoch: Epoch,
         voting: PublicKey,
     },

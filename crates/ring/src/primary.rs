@@ -7,6 +7,7 @@ use std::time::Duration;
 use keel_machine::{Action, Context, Event, Input, Instant, Machine, Now, Peer, Recovered};
 use keel_proof::{Attestation, Claim, Hash, Receipt, RingId, Seal, SecretKey, ServerId};
 use keel_wire::Message;
+use keel_wire::admin::Report;
 use keel_wire::reply::{Declined, Reply};
 use keel_wire::ring::{Progress, ToRing};
 use keel_wire::tree::ToTree;
@@ -102,6 +103,21 @@ impl Primary {
                     .entry(asker.ring)
                     .and_modify(|seat| seat.on_await(step, link, asker, request, early));
             }
+            (Peer::Client(link), ToRing::Survey(tag)) => {
+                step.reply(link, tag, report(step, self.seats.values()))
+            }
+            (Peer::Client(link), ToRing::Obey(tag, instruction)) => {
+                let Some(seat) = open_seat(&mut self.seats, step, instruction.ring) else {
+                    return step.reply(link, tag, Reply::Declined(Declined::NotHere(Vec::new())));
+                };
+                let reply = match seat.obey(step, *instruction) {
+                    Ok(()) => report(step, [&*seat]),
+                    Err(why) => {
+                        Reply::Declined(Declined::Invalid(seat.progress(step).epoch, why.to_string()))
+                    }
+                };
+                step.reply(link, tag, reply);
+            }
             (Peer::Server(_), ToRing::Attest { ring, nonce }) => {
                 self.seats.entry(ring).and_modify(|seat| seat.attest(step, from, nonce));
             }
@@ -169,12 +185,20 @@ impl Primary {
             seat.tick(step, stalled);
         }
         self.checkpoints.tick(step, &self.seats);
+        // A retired server's key could be stolen later, to make an old epoch pass as current.
+        if !self.seats.values().any(Seat::wants_a_seat)
+            && self.seats.values().any(|seat| seat.has_left_under_this_key(step))
+        {
+            step.rare(RingId::CATALOG, "erased its key on retiring");
+            step.forswear_key();
+        }
         if self.next_pulse <= now.instant {
             self.next_pulse = now.instant + PULSE;
             let mut pulses = BTreeMap::<ServerId, Vec<Progress>>::new();
             for seat in self.seats.values().filter(|seat| seat.is_member()) {
                 let progress = seat.progress(step);
-                seat.others().for_each(|server| pulses.entry(server).or_default().push(progress));
+                seat.audience(now.instant)
+                    .for_each(|server| pulses.entry(server).or_default().push(progress));
             }
             let send =
                 |(server, rings)| Action::Send(Peer::Server(server), Message::Ring(ToRing::Pulse(rings)));
@@ -225,6 +249,11 @@ impl Machine for Primary {
         let seats = self.seats.values().filter_map(Seat::deadline);
         seats.chain(self.shared.sealer.deadline()).chain([self.next_tick]).min()
     }
+}
+
+fn report<'a>(step: &Step, seats: impl IntoIterator<Item = &'a Seat>) -> Reply {
+    let seats = seats.into_iter().map(|seat| seat.report(step)).collect();
+    Reply::Report(Box::new(Report { voting: step.sealer.key().public(), seats }))
 }
 
 fn open_seat<'a>(

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use keel_proof::{Blob, Block, Epoch, Hash, Head, Height, Position, Quorum, RingId, SecretKey};
-use keel_proof::{Succession, View, encode};
+use keel_proof::{Evidence, Succession, View, encode};
 
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(crate) enum Record {
@@ -21,6 +21,7 @@ pub(crate) enum SeatRecord {
     /// A lock, or a certificate.
     Quorum(Arc<Quorum>),
     Succession(Succession),
+    Evidence(Box<Evidence>),
 }
 
 /// What a member's signatures have bound it to, beside its lock.
@@ -33,6 +34,8 @@ pub(crate) struct Promise {
     pub tip: Option<Tip>,
     /// Its highest prepare vote.
     pub prepared: Option<Position>,
+    /// It votes no more in this epoch.
+    pub fenced: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

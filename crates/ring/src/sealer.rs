@@ -31,7 +31,10 @@ pub(crate) enum Audience {
 
 pub(crate) struct Sealer {
     key: SecretKey,
-    last_sync: Ticket,
+    /// The last sync that was needed, that was asked for, and that is done.
+    needed: Ticket,
+    asked: Ticket,
+    done: Ticket,
     unsynced: VecDeque<(Ticket, Pledge)>,
     ready: Vec<Pledge>,
     signing: Option<Vec<(Pledge, MerklePath)>>,
@@ -42,7 +45,9 @@ impl Sealer {
     pub fn new(key: SecretKey) -> Self {
         Self {
             key,
-            last_sync: Ticket(0),
+            needed: Ticket(0),
+            asked: Ticket(0),
+            done: Ticket(0),
             unsynced: VecDeque::new(),
             ready: Vec::new(),
             signing: None,
@@ -65,7 +70,18 @@ impl Sealer {
     /// Signs this for the members once everything written so far is synced.
     pub fn after_sync(&mut self, statement: Statement) {
         let pledge = Pledge { statement, audience: Audience::Members };
-        self.unsynced.push_back((Ticket(self.last_sync.0 + 1), pledge));
+        let ticket = self.sync_soon();
+        self.unsynced.push_back((ticket, pledge));
+    }
+
+    /// The sync that will cover everything written so far.
+    pub fn sync_soon(&mut self) -> Ticket {
+        self.needed = Ticket(self.asked.0 + 1);
+        self.needed
+    }
+
+    pub fn is_synced(&self, ticket: Ticket) -> bool {
+        ticket <= self.done
     }
 
     /// Signs a statement that rests on no unsynced write.
@@ -76,6 +92,7 @@ impl Sealer {
     }
 
     pub fn synced(&mut self, synced: Ticket) {
+        self.done = self.done.max(synced);
         let count = self.unsynced.partition_point(|(ticket, _)| *ticket <= synced);
         self.ready.extend(self.unsynced.drain(..count).map(|(_, pledge)| pledge));
     }
@@ -86,11 +103,9 @@ impl Sealer {
     }
 
     pub fn poll(&mut self, now: Instant, out: &mut Vec<Action>) {
-        if let Some(&(ticket, _)) = self.unsynced.back()
-            && ticket > self.last_sync
-        {
-            self.last_sync = ticket;
-            out.push(Action::Sync(ticket));
+        if self.needed > self.asked {
+            self.asked = self.needed;
+            out.push(Action::Sync(self.asked));
         }
         if self.deadline().is_some_and(|due| due <= now) {
             let pledges = mem::take(&mut self.ready);

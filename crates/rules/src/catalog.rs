@@ -56,7 +56,9 @@ impl Execution {
         let Some(Record::Administrators(administrators)) = self.record(&administrators_key())? else {
             return Err(Refusal::Denied.into());
         };
-        let Command::Publish(records) = self.command_of(&administrators, order)?;
+        let Command::Publish(records) = self.command_of(&administrators, order)? else {
+            return Err(Refusal::Invalid.into());
+        };
         let keys: BTreeSet<Key> = records.iter().map(|(_, record)| record.key()).collect();
         require(keys.len() == records.len(), Refusal::Invalid)?;
         for (replaces, record) in records {

@@ -1,6 +1,6 @@
 //! One batch being executed. The leader, the members and the secondaries all run this code.
 //!
-//! - A head follows its parent in height and in time. Only the next epoch extends a handover.
+//! - A head follows its parent in height and in time. Only a later epoch extends a handover.
 //! - A request applies at most once: its outcome is kept until well past its expiry, and a request that
 //!   has one is invalid.
 //! - A refusal changes nothing but the outcomes, so an operation checks everything before it writes.
@@ -64,8 +64,8 @@ impl Execution {
         let (expected, found) = (rules.committee.epoch, parent.epoch);
         match parent.handover {
             Some(_) if found == expected => return Err(Invalid::Malformed("nothing extends a handover")),
-            Some(_) if found.next() == expected => {}
-            None if found == expected => {}
+            // Where a new epoch starts is agreement's business: after a recovery it is any old head.
+            _ if found <= expected => {}
             _ => return Err(Invalid::Epoch { expected, found }),
         }
         if time < parent.time {
@@ -125,6 +125,7 @@ impl Execution {
             Op::Import(fact) => self.import(request, fact)?,
             Op::Order(order) => self.obey(id, request, order)?,
             Op::Rekey { epoch, voting } => self.rekey(request, *epoch, *voting)?,
+            Op::Join { mandate, epoch, voting } => self.join(request, mandate, *epoch, *voting)?,
         }
         Ok(Outcome::Saved(Default::default()))
     }

@@ -10,6 +10,7 @@ mod draft;
 mod execution;
 mod files;
 mod import;
+mod join;
 mod rekey;
 mod sharing;
 

@@ -2,6 +2,7 @@
 //!
 //! No type here is recursive, so decoding takes memory in proportion to the frame.
 
+pub mod admin;
 pub mod depot;
 pub mod reply;
 pub mod ring;

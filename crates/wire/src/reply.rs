@@ -32,6 +32,8 @@ pub enum Reply {
     },
     Receipt(Receipt),
     Declined(Declined),
+    /// To an operator.
+    Report(Box<crate::admin::Report>),
 }
 
 /// One server's word for why it gives no answer. It is never an outcome.

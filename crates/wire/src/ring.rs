@@ -6,8 +6,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use keel_proof::{
     Ballot, Blob, Block, Certificate, Entry, Epoch, Hash, Height, Phase, Quorum, RequestKey, RingId,
 };
-use keel_proof::{Seal, ServerId, Succession, View};
+use keel_proof::{Evidence, Seal, ServerId, Succession, View};
 
+use crate::admin::Instruction;
 use crate::{Lane, Tag};
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -24,6 +25,10 @@ pub enum ToRing {
     Member { ring: RingId, epoch: Epoch, message: ToMember },
     /// From another primary, many times a second: it is alive, and stands here in the rings they share.
     Pulse(Vec<Progress>),
+    /// From an operator: report on your seats.
+    Survey(Tag),
+    /// From an operator: carry out this mandate, and report on that seat.
+    Obey(Tag, Box<Instruction>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -72,6 +77,9 @@ pub enum ToMember {
         nonce: Hash,
     },
     Standing(Box<Standing>),
+    /// The votes that the sender has for one position, which are not all for one head.
+    Hearsay(Vec<(ServerId, Vote)>),
+    Evidence(Box<Evidence>),
 }
 
 /// A block, with one blob for each entry: its inline content, or empty if it has none or was not saved.
@@ -131,7 +139,7 @@ pub struct Progress {
 impl ToRing {
     pub fn lane(&self) -> Lane {
         match self {
-            Self::Submit { .. } | Self::Await { .. } => Lane::Batches,
+            Self::Submit { .. } | Self::Await { .. } | Self::Survey(_) | Self::Obey(..) => Lane::Batches,
             Self::Member { message: ToMember::Propose { .. } | ToMember::Forward(_), .. } => Lane::Batches,
             Self::Member { message: ToMember::Fetched { .. }, .. } => Lane::Bulk,
             Self::Member { .. } | Self::Attest { .. } | Self::Pulse(_) => Lane::Votes,

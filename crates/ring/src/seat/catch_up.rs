@@ -103,7 +103,7 @@ impl Seat {
     pub(super) fn tick_catch_up(&mut self, step: &mut Step) {
         self.orphans.drop_up_to(self.chain.height());
         self.inquire_of_those_ahead(step);
-        if !self.is_member() {
+        if !self.wants_a_seat() {
             return;
         }
         if self.catch_up.damaged || self.is_too_far_behind() {
@@ -125,7 +125,7 @@ impl Seat {
 
     fn inquire_of_those_ahead(&mut self, step: &mut Step) {
         let ahead = self.peers.ahead_of(step.instant(), self.term.committee.epoch, self.highest_certified());
-        if !ahead.is_empty() && self.catch_up.next_inquiry <= step.instant() {
+        if !ahead.is_empty() && self.wants_a_seat() && self.catch_up.next_inquiry <= step.instant() {
             self.catch_up.next_inquiry = step.instant() + INQUIRY_SPACING;
             self.catch_up.inquiries += 1;
             self.send(
@@ -137,6 +137,7 @@ impl Seat {
     }
 
     pub(super) fn on_inquire(&mut self, step: &mut Step, from: ServerId, epoch: Epoch, nonce: Hash) {
+        self.peers.welcome(step.instant(), from);
         let standing = Standing {
             nonce,
             successions: self.lineage.since(epoch).to_vec(),

@@ -74,7 +74,7 @@ impl Seat {
     /// Drops what the final head has passed.
     pub(super) fn moved_on(&mut self, step: &mut Step) {
         let height = self.chain.height();
-        self.term.tally.drop_up_to(height);
+        self.term.tally.drop_long_before(height);
         self.term.proposed = self.term.proposed.split_off(&height.next());
         self.term.lead.iter_mut().for_each(|lead| lead.certified(height));
         self.watch.certified(step.instant());
@@ -144,10 +144,18 @@ impl Seat {
         let (led, start) = (self.term.leader() == self.me, Tip::from(last.last_head()));
         let ended = std::mem::replace(&mut self.term, Term::new(Arc::clone(self.lineage.committee()), start));
         self.watch.forget_complaints();
+        self.joining = self.joining.take().filter(|_| !self.is_member());
+        // A leaver stays a guest for a moment, to see the ring go on without it.
+        ended
+            .committee
+            .servers()
+            .filter(|server| *server != self.me)
+            .for_each(|server| self.peers.welcome(step.instant(), server));
         self.watch.led = led;
         self.begin_view(step, start, true);
-        let Succession::Handover { certificate, .. } = last;
-        self.learn_unverified(step, Arc::clone(&certificate.0))?;
+        if let Succession::Handover { certificate, .. } = last {
+            self.learn_unverified(step, Arc::clone(&certificate.0))?;
+        }
         for (from, message) in ended.early {
             self.on_member(step, from, old.next(), message);
         }

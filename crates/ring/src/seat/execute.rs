@@ -97,7 +97,14 @@ impl Seat {
         vouched: bool,
     ) -> Option<Result<Executed, Error>> {
         let parent = self.chain.executed(&block.head.parent).filter(|_| !self.catch_up.is_damaged())?;
-        let rules = rules(step, self.lineage.committee_at(block.head.epoch)?);
+        // An epoch that a recovery ended has no handover to stop its chain from growing.
+        let end =
+            self.lineage.since(block.head.epoch).first().map(|succession| succession.last_head().height);
+        let committee = self
+            .lineage
+            .committee_at(block.head.epoch)
+            .filter(|_| end.is_none_or(|end| block.head.height <= end))?;
+        let rules = rules(step, committee);
         Some(if vouched {
             rules.replay(&parent.head, &parent.state, block)
         } else {
@@ -122,6 +129,7 @@ impl Seat {
         let height = block.head.height;
         self.chain.hold(hash, Held { block, executed, content_bytes });
         self.orphans.parent_is_held(hash);
+        self.keep_lock();
         self.prepare(step);
         self.count_votes_at(step, height, hash);
         self.finalize_known(step);

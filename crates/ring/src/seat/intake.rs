@@ -83,7 +83,7 @@ impl Seat {
         let excess = following
             && step.throughput.at_capacity(step.instant())
             && self.pool.held_by(&author) >= GUARANTEED;
-        let stranger = !self.is_entitled(&update.entry.signed.request);
+        let stranger = !self.is_entitled(step, &update.entry.signed.request);
         if excess || !self.pool.has_room(&author, stranger) {
             return Err(Declined::Busy);
         }
@@ -117,9 +117,22 @@ impl Seat {
     }
 
     /// Whether the author has a share of the ring's time. Execution alone decides what it may do.
-    fn is_entitled(&self, request: &Request) -> bool {
-        if let Op::Rekey { .. } = request.op {
-            return self.term.committee.members.iter().any(|member| member.identity == request.author);
+    fn is_entitled(&self, step: &Step, request: &Request) -> bool {
+        match &request.op {
+            Op::Rekey { .. } => {
+                return self.term.committee.members.iter().any(|member| member.identity == request.author);
+            }
+            Op::Join { mandate, .. } => {
+                return step.context.verifier.mandate(request.cluster, mandate).is_ok();
+            }
+            Op::Order(order) => {
+                return step
+                    .context
+                    .verifier
+                    .order(request.cluster, &step.context.directory.administrators, order)
+                    .is_ok();
+            }
+            _ => {}
         }
         self.chain
             .last()

@@ -5,8 +5,10 @@
 
 mod catch_up;
 mod certify;
+mod evidence;
 mod execute;
 mod intake;
+mod obey;
 mod propose;
 mod rejoin;
 mod view_change;
@@ -24,9 +26,9 @@ mod waiters;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use keel_machine::{Action, Instant, Peer, Snapshot};
+use keel_machine::{Action, Instant, Peer, Snapshot, Ticket};
 use keel_proof::{Claim, Committee, Epoch, Hash, Height, Invalid, Lineage, Position, Quorum, RingId, Seal};
-use keel_proof::{ServerId, Verified, View};
+use keel_proof::{Evidence, Mandate, Role, ServerId, Verified, View};
 use keel_rules::Rules;
 use keel_wire::ring::{Progress, ToMember, ToRing, Vote};
 use keel_wire::{Message, Tag};
@@ -65,6 +67,9 @@ pub(crate) struct Seat {
     bench: Bench,
     catch_up: CatchUp,
     rejoin: Rejoin,
+    /// The mandate that gives us a seat, until we have it.
+    joining: Option<Mandate>,
+    evidence: BTreeMap<ServerId, Verified<Evidence>>,
 }
 
 /// Agreement within the newest epoch that we know of.
@@ -75,6 +80,8 @@ struct Term {
     promise: Promise,
     /// The highest head that we know to be prepared.
     lock: Option<Verified<Arc<Quorum>>>,
+    /// The highest whose chain we also hold.
+    kept: Option<Verified<Arc<Quorum>>>,
     /// The first proposal for each height in this view.
     proposed: BTreeMap<Height, Hash>,
     tally: Tally,
@@ -82,6 +89,8 @@ struct Term {
     /// Set while we lead.
     lead: Option<Lead>,
     early: Vec<(ServerId, ToMember)>,
+    fence_sync: Ticket,
+    next_hearsay: Instant,
 }
 
 impl Term {
@@ -92,6 +101,7 @@ impl Term {
                 view: committee.first_view,
                 tip: Some(start),
                 prepared: None,
+                fenced: false,
             },
             committee,
             start,
@@ -101,6 +111,9 @@ impl Term {
             changes: Changes::default(),
             lead: None,
             early: Vec::new(),
+            kept: None,
+            fence_sync: Ticket(0),
+            next_hearsay: Instant::default(),
         }
     }
 
@@ -137,6 +150,8 @@ impl Seat {
             bench: Bench::default(),
             catch_up: CatchUp::default(),
             rejoin: Rejoin::new(step),
+            joining: None,
+            evidence: BTreeMap::new(),
         };
         if let Some(snapshot) = snapshot {
             seat.chain.jump_to(snapshot);
@@ -163,11 +178,22 @@ impl Seat {
             ToMember::Inquire { nonce } => self.on_inquire(step, from, epoch, nonce),
             ToMember::Standing(standing) => self.on_standing(step, from, epoch, *standing)?,
             ToMember::Fetched { head, parcels } => self.on_fetched(step, from, head, parcels)?,
-            _ if self.term.committee.member(from).is_err() => {}
+            // Any primary may be about to join.
+            _ if step
+                .context
+                .directory
+                .servers
+                .get(&from)
+                .is_none_or(|server| server.role != Role::Primary) => {}
             ToMember::Fetch { head, above } => self.on_fetch(step, from, head, above),
-            ToMember::Forward(update) => self.on_forward(step, update),
-            message if epoch == current.next() => self.keep_for_next_epoch(from, message),
-            _ if epoch != current => {}
+            ToMember::Forward(update) if self.is_member() => self.on_forward(step, update),
+            ToMember::Forward(_) => {}
+            message if epoch == current.next() && self.term.committee.member(from).is_ok() => {
+                self.keep_for_next_epoch(from, message)
+            }
+            _ if epoch != current || self.term.committee.member(from).is_err() => {}
+            ToMember::Hearsay(votes) => self.on_hearsay(step, votes),
+            ToMember::Evidence(evidence) => self.on_evidence(step, *evidence)?,
             ToMember::Propose { view, parcel } => self.on_propose(from, view, parcel)?,
             ToMember::Vote(vote) => self.on_vote(step, from, vote),
             ToMember::Complain(view) => self.on_complaint(step, from, view),
@@ -223,6 +249,7 @@ impl Seat {
         self.tick_rejoin(step);
         self.tick_catch_up(step);
         self.tick_intake(step);
+        self.tick_evidence(step);
         if self.may_vote(step) {
             self.tick_view_change(step);
             self.tick_watch(step, stalled);
@@ -249,6 +276,12 @@ impl Seat {
 
     pub fn others(&self) -> impl Iterator<Item = ServerId> + '_ {
         self.term.committee.servers().filter(|server| *server != self.me)
+    }
+
+    /// Who gets our pulses: the other members, and servers that have lately asked where the ring stands.
+    pub fn audience(&self, now: Instant) -> impl Iterator<Item = ServerId> + '_ {
+        self.others()
+            .chain(self.peers.guests(now).filter(|guest| self.term.committee.member(*guest).is_err()))
     }
 
     /// The final state, unless there is none yet or it is damaged.

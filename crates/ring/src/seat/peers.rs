@@ -10,8 +10,14 @@ use keel_wire::ring::Progress;
 /// Three pulses missed, and some slack.
 pub(super) const SILENCE: Duration = Duration::from_millis(350);
 
+/// A server that is joining or has left gets pulses for this long after it last asked.
+const VISIT: Duration = Duration::from_secs(5);
+
 #[derive(Default)]
-pub(super) struct Peers(BTreeMap<ServerId, Heard>);
+pub(super) struct Peers {
+    heard: BTreeMap<ServerId, Heard>,
+    guests: BTreeMap<ServerId, Instant>,
+}
 
 struct Heard {
     at: Instant,
@@ -24,8 +30,12 @@ struct Heard {
 
 impl Peers {
     pub fn hear(&mut self, now: Instant, from: ServerId, progress: Progress) {
-        let heard =
-            self.0.entry(from).or_insert(Heard { at: now, latest: progress, earlier: progress, fit: None });
+        let heard = self.heard.entry(from).or_insert(Heard {
+            at: now,
+            latest: progress,
+            earlier: progress,
+            fit: None,
+        });
         heard.at = now;
         heard.earlier = std::mem::replace(&mut heard.latest, progress);
         if progress.fit {
@@ -34,24 +44,33 @@ impl Peers {
         }
     }
 
+    pub fn welcome(&mut self, now: Instant, guest: ServerId) {
+        self.guests.insert(guest, now);
+    }
+
+    pub fn guests(&self, now: Instant) -> impl Iterator<Item = ServerId> + '_ {
+        self.guests.iter().filter(move |(_, at)| now.since(**at) <= VISIT).map(|(guest, _)| *guest)
+    }
+
     pub fn is_alive(&self, now: Instant, server: ServerId) -> bool {
-        self.0.get(&server).is_some_and(|heard| now.since(heard.at) <= SILENCE)
+        self.heard.get(&server).is_some_and(|heard| now.since(heard.at) <= SILENCE)
     }
 
     pub fn last_fit(&self, server: ServerId) -> Option<Instant> {
-        self.0.get(&server)?.fit.map(|(_, last)| last)
+        self.heard.get(&server)?.fit.map(|(_, last)| last)
     }
 
     /// For how long it has been fit, if it is now.
     pub fn fit_for(&self, now: Instant, server: ServerId) -> Option<Duration> {
-        let (first, last) = self.0.get(&server)?.fit?;
+        let (first, last) = self.heard.get(&server)?.fit?;
         (now.since(last) <= SILENCE).then(|| now.since(first))
     }
 
     /// Those that have claimed for a while to be past this point.
     pub fn ahead_of(&self, now: Instant, epoch: Epoch, certified: Height) -> Vec<ServerId> {
         let ahead = |heard: &Heard| heard.earlier.epoch > epoch || heard.earlier.certified > certified;
-        let servers = self.0.iter().filter(|(server, heard)| self.is_alive(now, **server) && ahead(heard));
+        let servers =
+            self.heard.iter().filter(|(server, heard)| self.is_alive(now, **server) && ahead(heard));
         servers.map(|(server, _)| *server).collect()
     }
 }

@@ -26,10 +26,10 @@ const GRACE: Duration = Duration::from_millis(700);
 
 const REPEAT: Duration = Duration::from_millis(250);
 
-/// A request for a new key is made anew this often, since the ring may refuse one that comes too soon.
-const REKEY_REPEAT: Duration = Duration::from_secs(1);
+/// A request for a new epoch is made anew this often, since the ring may refuse one that comes too soon.
+const EPOCH_REPEAT: Duration = Duration::from_secs(1);
 
-const REKEY_LIFETIME: Duration = Duration::from_secs(30);
+const EPOCH_REQUEST_LIFETIME: Duration = Duration::from_secs(30);
 
 pub(super) struct Rejoin {
     stage: Stage,
@@ -88,7 +88,8 @@ impl Rejoin {
 
 impl Seat {
     pub(super) fn may_vote(&self, step: &Step) -> bool {
-        self.rejoin.is_done() && self.holds_the_rings_key(step) && !self.catch_up.is_damaged()
+        let able = self.rejoin.is_done() && !self.catch_up.is_damaged();
+        able && self.holds_the_rings_key(step) && !self.term.promise.fenced
     }
 
     fn holds_the_rings_key(&self, step: &Step) -> bool {
@@ -105,6 +106,7 @@ impl Seat {
                 SeatRecord::Promise(promise) => promised = Some(promise),
                 SeatRecord::Quorum(quorum) => _ = self.learn_unverified(step, quorum),
                 SeatRecord::Succession(succession) => _ = self.follow(step, &[succession]),
+                SeatRecord::Evidence(evidence) => _ = self.on_evidence(step, *evidence),
             }
         }
         let epoch = self.term.committee.epoch;
@@ -117,6 +119,7 @@ impl Seat {
                 self.term.promise = promise;
             }
             self.term.promise.prepared = promise.prepared;
+            self.term.promise.fenced = promise.fenced;
         }
         if let Some(lock) = self.term.lock.clone() {
             self.learn(step, &lock);
@@ -135,6 +138,7 @@ impl Seat {
             && saved_inline(&block, &executed).all(|(_, chunk, _)| step.context.disk.keeps(&chunk))
         {
             self.chain.hold(hash, Held { block, executed, content_bytes: 0 });
+            self.keep_lock();
             self.finalize_known(step);
         }
     }
@@ -144,8 +148,13 @@ impl Seat {
         let mut blocks: Vec<_> = self.chain.candidates().map(|held| Arc::clone(&held.block)).collect();
         blocks.sort_by_key(|block| block.head.height);
         let successions = self.lineage.since(Epoch(0)).iter().cloned().map(SeatRecord::Succession);
-        let lock = self.term.lock.iter().map(|lock| SeatRecord::Quorum(Arc::clone(lock)));
-        for record in successions.chain(blocks.into_iter().map(SeatRecord::Block)).chain(lock) {
+        let locks =
+            self.term.kept.iter().chain(&self.term.lock).map(|lock| SeatRecord::Quorum(Arc::clone(lock)));
+        let evidence =
+            self.evidence.values().map(|proof| SeatRecord::Evidence(Box::new(proof.clone().into_inner())));
+        for record in
+            successions.chain(blocks.into_iter().map(SeatRecord::Block)).chain(locks).chain(evidence)
+        {
             step.log(self.ring(), record);
         }
         self.log_promise(step);
@@ -157,9 +166,14 @@ impl Seat {
             self.rejoin.stage = Stage::Done;
             self.resume(step);
         }
-        if self.rejoin.is_done() && self.is_member() && !self.holds_the_rings_key(step) {
-            self.ask_for_new_key(step);
+        if self.is_in_touch() && !self.holds_the_rings_key(step) && self.rejoin.next_try <= step.instant() {
+            self.rejoin.next_try = step.instant() + EPOCH_REPEAT;
+            if self.is_member() { self.ask_for_new_key(step) } else { self.ask_to_join(step) }
         }
+    }
+
+    fn is_in_touch(&self) -> bool {
+        !matches!(self.rejoin.stage, Stage::Asking { .. })
     }
 
     /// Rule R1.
@@ -224,27 +238,42 @@ impl Seat {
 
     /// Rule R3.
     fn ask_for_new_key(&mut self, step: &mut Step) {
-        if step.instant() < self.rejoin.next_try || self.catch_up.is_copying() {
+        if !self.rejoin.is_done() || self.catch_up.is_copying() {
             return;
         }
-        self.rejoin.next_try = step.instant() + REKEY_REPEAT;
-        let committee = &self.term.committee;
-        let mut earlier = (0..committee.epoch.0)
-            .filter_map(|epoch| self.lineage.committee_at(Epoch(epoch))?.member(self.me).ok());
-        if earlier.any(|member| member.voting == step.sealer.key().public()) {
+        // A liar may have claimed our new key as its own, to keep us out.
+        let taken =
+            self.term.committee.members.iter().any(|member| member.voting == step.sealer.key().public());
+        if taken || self.sat_under_this_key(step) {
             step.rare(self.ring(), "came back with a retired key");
             step.forswear_key();
         }
+        step.rare(self.ring(), "asked for a new voting key");
+        self.ask_for_epoch(
+            step,
+            Op::Rekey { epoch: self.term.committee.epoch, voting: step.sealer.key().public() },
+        );
+    }
+
+    pub(super) fn sat_under_this_key(&self, step: &Step) -> bool {
+        let earlier =
+            (0..self.term.committee.epoch.0).filter_map(|epoch| self.lineage.committee_at(Epoch(epoch)));
+        earlier
+            .filter_map(|committee| committee.member(self.me).ok())
+            .any(|member| member.voting == step.sealer.key().public())
+    }
+
+    /// Shows every member a request of this server's own, so that the leader is timed on it.
+    pub(super) fn ask_for_epoch(&self, step: &mut Step, op: Op) {
         let request = Request {
-            cluster: committee.cluster,
+            cluster: self.term.committee.cluster,
             author: step.context.identity.public(),
-            expires: step.now.time + REKEY_LIFETIME,
+            expires: step.now.time + EPOCH_REQUEST_LIFETIME,
             nonce: 0,
-            key: committee.range.start.clone(),
-            op: Op::Rekey { epoch: committee.epoch, voting: step.sealer.key().public() },
+            key: self.term.committee.range.start.clone(),
+            op,
         };
         let entry = Entry { signed: request.sign(&step.context.identity), receipts: Vec::new() };
-        step.rare(self.ring(), "asked for a new voting key");
         self.broadcast(step, ToMember::Forward(Update { entry, content: Blob::default() }));
     }
 }

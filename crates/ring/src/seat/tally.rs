@@ -6,12 +6,24 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use keel_proof::{Ballot, Claim, Committee, Hash, Head, Height, Phase, Quorum, Seal, ServerId};
-use keel_proof::{Verified, Verifier, View};
+use keel_proof::{Position, Verified, Verifier, View};
 use keel_wire::ring::Vote;
+
+/// Votes are kept this far below the final head, to set beside what the others heard.
+const KEPT_HEIGHTS: u64 = 128;
+
+type Round = (Height, View, Phase);
+
+fn round(phase: Phase, position: Position) -> Round {
+    (position.height, position.view, phase)
+}
 
 #[derive(Default)]
 pub(super) struct Tally {
-    slots: BTreeMap<(Height, View, Phase), Slot>,
+    slots: BTreeMap<Round, Slot>,
+    /// Votes below this height are dropped.
+    floor: Height,
+    disputed: Option<(Phase, Position)>,
     /// Each member's highest vote of each phase, to show it if it comes back with an old disk.
     highest: BTreeMap<(ServerId, Phase), Vote>,
 }
@@ -36,19 +48,39 @@ impl Tally {
         [Phase::Prepare, Phase::Commit].into_iter().filter_map(of_phase).collect()
     }
 
-    /// Returns the member's earlier vote at this position, if that was for another head.
-    pub fn add(&mut self, from: ServerId, vote: Vote) -> Option<Vote> {
-        let Vote { phase, ballot, seal } = vote;
-        let slot = self.slots.entry((ballot.position.height, ballot.position.view, phase)).or_default();
-        let Some((_, head, seal)) = slot.votes.iter().find(|(voter, ..)| *voter == from) else {
+    /// A member's first vote stands.
+    pub fn add(&mut self, from: ServerId, Vote { phase, ballot, seal }: Vote) {
+        if ballot.position.height < self.floor {
+            return;
+        }
+        let slot = self.slots.entry(round(phase, ballot.position)).or_default();
+        if slot.votes.iter().all(|(voter, ..)| *voter != from) {
+            if slot.votes.iter().any(|(_, head, _)| *head != ballot.head) {
+                self.disputed = Some((phase, ballot.position));
+            }
             slot.votes.push((from, ballot.head, seal));
-            return None;
-        };
-        (*head != ballot.head).then(|| Vote {
-            phase,
-            ballot: Ballot { head: *head, ..ballot },
-            seal: seal.clone(),
-        })
+        }
+    }
+
+    /// The vote that we have from this member at the same position, if it is for another head.
+    pub fn contradiction(&self, voter: ServerId, vote: &Vote) -> Option<(Hash, Seal)> {
+        let votes = &self.slots.get(&round(vote.phase, vote.ballot.position))?.votes;
+        let (_, head, seal) = votes.iter().find(|(by, head, _)| *by == voter && *head != vote.ballot.head)?;
+        Some((*head, seal.clone()))
+    }
+
+    /// The votes at the latest position where they were not all for one head.
+    pub fn take_disputed(&mut self) -> Option<Vec<(ServerId, Vote)>> {
+        let (phase, position) = self.disputed.take()?;
+        let vote = |head, seal: &Seal| Vote { phase, ballot: Ballot { position, head }, seal: seal.clone() };
+        Some(
+            self.slots
+                .get(&round(phase, position))?
+                .votes
+                .iter()
+                .map(|(by, head, seal)| (*by, vote(*head, seal)))
+                .collect(),
+        )
     }
 
     /// The views and phases in which anyone has voted at this height.
@@ -99,8 +131,11 @@ impl Tally {
         })
     }
 
-    pub fn drop_up_to(&mut self, height: Height) {
-        self.slots = self.slots.split_off(&(height.next(), View(0), Phase::Prepare));
+    pub fn drop_long_before(&mut self, height: Height) {
+        self.floor = Height(height.0.saturating_sub(KEPT_HEIGHTS));
+        while let Some(slot) = self.slots.first_entry().filter(|slot| slot.key().0 < self.floor) {
+            slot.remove();
+        }
     }
 
     pub fn drop_views_below(&mut self, view: View) {

@@ -12,12 +12,11 @@
 use std::ops::Bound;
 use std::sync::Arc;
 
-use keel_machine::Peer;
 use keel_proof::limits::CLOCK_TOLERANCE;
-use keel_proof::{Ballot, Claim, Hash, Height, Invalid, Phase, Position, Quorum, ServerId, Verified};
+use keel_proof::{Ballot, Claim, Hash, Height, Phase, Position, Quorum, ServerId, Verified};
 use keel_wire::ring::{ToMember, Vote};
 
-use super::Seat;
+use super::{Seat, Term};
 use crate::record::{SeatRecord, Tip};
 use crate::step::Step;
 
@@ -86,13 +85,14 @@ impl Seat {
         let (phase, ballot) = (vote.phase, vote.ballot);
         let Position { view, height } = ballot.position;
         let nearby_view = view.0.abs_diff(self.term.view().0) <= self.term.committee.members.len() as u64;
-        if !nearby_view || height <= self.chain.height() || !self.is_within_reach(height) {
+        if !nearby_view || !self.is_within_reach(height) {
             return;
         }
-        if self.term.tally.add(from, vote).is_some() {
-            step.blame(Peer::Server(from), Invalid::Malformed("two votes for one position"));
+        self.compare(step, from, &vote);
+        self.term.tally.add(from, vote);
+        if height > self.chain.height() {
+            self.count_votes(step, phase, ballot);
         }
-        self.count_votes(step, phase, ballot);
     }
 
     /// Counts the votes that came before their block.
@@ -125,8 +125,16 @@ impl Seat {
     pub(super) fn learn(&mut self, step: &mut Step, quorum: &Verified<Arc<Quorum>>) {
         let mut logged = false;
         if quorum.head.epoch == self.term.committee.epoch {
-            if Some(quorum.position()) > self.term.locked_at() {
+            let highest = Some(quorum.position()) > self.term.locked_at();
+            let highest_kept = Some(quorum.position()) > self.term.kept.as_ref().map(|kept| kept.position())
+                && self.chain.holds(&quorum.head.hash());
+            if highest {
                 self.term.lock = Some(quorum.clone());
+            }
+            if highest_kept {
+                self.term.kept = Some(quorum.clone());
+            }
+            if highest || highest_kept {
                 step.log(self.ring(), SeatRecord::Quorum(Arc::clone(quorum)));
                 logged = true;
             }
@@ -134,6 +142,17 @@ impl Seat {
         }
         if let Some(certificate) = quorum.as_certificate() {
             self.on_certificate(step, certificate, logged);
+        }
+    }
+
+    /// Notes that we now hold the chain of a lock that we had only heard of.
+    pub(super) fn keep_lock(&mut self) {
+        let Term { lock, kept, .. } = &mut self.term;
+        if lock.as_ref().is_some_and(|lock| {
+            Some(lock.position()) > kept.as_ref().map(|kept| kept.position())
+                && self.chain.holds(&lock.head.hash())
+        }) {
+            kept.clone_from(lock);
         }
     }
 
