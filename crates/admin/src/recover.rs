@@ -76,7 +76,7 @@ impl Operator {
         }
         let members =
             old.members.iter().filter(|member| survivors.contains(&member.server)).copied().collect();
-        let mut next = Committee { epoch: old.epoch.next(), first_view: View(0), members, ..old.clone() };
+        let mut next = Committee { members, ..old.successor(View(0)) };
         let distance = |site| self.directory.delay(old.members[0].site, site);
         while next.members.len() < old.members.len() {
             let nearest = self
@@ -120,7 +120,10 @@ impl Operator {
 
         instruction.mandate = self.mandate(
             authority,
-            Command::Recover { last: Box::new(last.clone()), next: Box::new(next.clone()) },
+            Command::Recover {
+                last: Box::new(last.clone()),
+                next: Box::new(Committee { recovered_from: Some(last.hash()), ..next.clone() }),
+            },
         )?;
         instruction.prepared = None;
         let mut told: Vec<_> = next.servers().collect();

@@ -81,8 +81,8 @@ impl Operator {
     pub(crate) fn candidates<'a>(
         &'a self,
         survey: &'a Survey,
-        committee: &'a Committee,
-        barred: &'a [ServerId],
+        committee: &Committee,
+        barred: &[ServerId],
     ) -> impl Iterator<Item = &'a Server> {
         let answered = survey
             .voting

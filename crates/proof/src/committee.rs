@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::limits::RING_MEMBERS;
 use crate::{
-    Claim, ClusterId, Epoch, Invalid, ProjectId, PublicKey, RingId, ServerId, SiteId, Statement, View,
+    Claim, ClusterId, Epoch, Hash, Invalid, ProjectId, PublicKey, RingId, ServerId, SiteId, Statement, View,
 };
 
 /// A file's full name. Keys order by project, then by the bytes of the path.
@@ -41,6 +41,8 @@ pub struct Committee {
     pub range: KeyRange,
     /// Views carry on across epochs, so that a handover does not bring back a deposed leader.
     pub first_view: View,
+    /// After a recovery, the head that this epoch builds on. Otherwise it builds on a handover.
+    pub recovered_from: Option<Hash>,
     /// The home member first, and then the order in which the others lead.
     pub members: Vec<Member>,
 }
@@ -93,6 +95,11 @@ impl Committee {
 
     pub fn servers(&self) -> impl Iterator<Item = ServerId> + '_ {
         self.members.iter().map(|member| member.server)
+    }
+
+    /// The same ring in its next epoch, for the caller to amend.
+    pub fn successor(&self, first_view: View) -> Self {
+        Self { epoch: self.epoch.next(), first_view, recovered_from: None, ..self.clone() }
     }
 
     pub fn statement(&self, claim: Claim) -> Statement {

@@ -68,6 +68,7 @@ impl RingPlan {
             epoch: Epoch(0),
             range: KeyRange::born_in(self.ring),
             first_view: View(0),
+            recovered_from: None,
             members: self.members.clone(),
         }
     }

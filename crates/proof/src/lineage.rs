@@ -97,6 +97,7 @@ impl Lineage {
                 let (last, next) = recovery(verifier.mandate(current.cluster, mandate)?.into_inner())?;
                 if (last.ring, next.cluster, &next.range) != (current.ring, current.cluster, &current.range)
                     || last.epoch > current.epoch
+                    || next.recovered_from != Some(last.hash())
                 {
                     return Err(Invalid::Malformed("a recovery does not fit its ring"));
                 }

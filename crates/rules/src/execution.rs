@@ -64,8 +64,9 @@ impl Execution {
         let (expected, found) = (rules.committee.epoch, parent.epoch);
         match parent.handover {
             Some(_) if found == expected => return Err(Invalid::Malformed("nothing extends a handover")),
-            // Where a new epoch starts is agreement's business: after a recovery it is any old head.
-            _ if found <= expected => {}
+            Some(_) if found.next() == expected => {}
+            None if found == expected => {}
+            _ if rules.committee.recovered_from == Some(parent.hash()) => {}
             _ => return Err(Invalid::Epoch { expected, found }),
         }
         if time < parent.time {

@@ -2,7 +2,7 @@
 //!
 //! The joiner itself signs the request, so the handover cannot be proposed before it is ready.
 
-use keel_proof::{Command, Committee, Epoch, Mandate, Member, PublicKey, Refusal, Request, View};
+use keel_proof::{Command, Epoch, Mandate, Member, PublicKey, Refusal, Request, View};
 
 use crate::execution::{Execution, Step, require};
 
@@ -21,7 +21,7 @@ impl Execution {
         require(epoch == current.epoch && self.time <= seating.expires, Refusal::Outdated)?;
         require(current.member(seating.leaver).is_ok(), Refusal::Outdated)?;
 
-        let mut next = Committee { epoch: epoch.next(), first_view: self.view, ..current.clone() };
+        let mut next = current.successor(self.view);
         next.members.retain(|member| member.server != seating.leaver);
         let joiner =
             Member { server: seating.joiner, site: seating.site, identity: seating.identity, voting };

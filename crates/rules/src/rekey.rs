@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use keel_proof::state::Note;
-use keel_proof::{Committee, Epoch, PublicKey, Refusal, Request, Time};
+use keel_proof::{Epoch, PublicKey, Refusal, Request, Time};
 
 use crate::execution::{Execution, Step, require};
 
@@ -40,7 +40,7 @@ impl Execution {
         require(epoch == current.epoch, Refusal::Outdated)?;
         let seat = current.members.iter().position(|member| member.identity == request.author);
         let seat = seat.ok_or(Refusal::Denied)?;
-        let mut next = Committee { epoch: epoch.next(), first_view: self.view, ..current.clone() };
+        let mut next = current.successor(self.view);
         next.members[seat].voting = voting;
         require(next.members != current.members && next.check_shape().is_ok(), Refusal::Invalid)?;
         let note = Note::Rekeys(current.members[seat].server);
