@@ -38,9 +38,8 @@ impl Shelf {
     /// The size of the chunk, if it is kept. Its lease then lasts until `until` at least.
     pub fn lease(&self, id: ChunkId, until: Time, out: &mut Vec<Action>) -> Option<u64> {
         let kept = self.kept(&id)?;
-        if kept.lease < Some(until) {
-            out.push(Action::Write(Write::Lease(id, until)));
-        }
+        // Even if it is leased for longer: another part may have written it since, and not synced it.
+        out.push(Action::Write(Write::Lease(id, until)));
         Some(kept.size)
     }
 

@@ -3,7 +3,7 @@
 //! A chunk is queued, then placed in a pack, then synced, and only then indexed, in large batches and in
 //! the background. The index records how far it covers each pack, and a restart scans the rest.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::fs::{self, File};
 use std::io::{self, Read, Seek};
 use std::mem;
@@ -54,6 +54,8 @@ pub struct Packed {
 pub struct Packer {
     kept: Arc<Kept>,
     writer: Option<Writer>,
+    /// All that it has written to.
+    packs: BTreeSet<u64>,
     unindexed: Vec<(ChunkId, Place)>,
     /// How many of `unindexed` can be read from the pack, and how many are durable.
     flushed: usize,
@@ -248,7 +250,7 @@ impl Kept {
 
 impl Packer {
     pub fn new(kept: Arc<Kept>) -> Self {
-        Self { kept, writer: None, unindexed: Vec::new(), flushed: 0, synced: 0 }
+        Self { kept, writer: None, packs: BTreeSet::new(), unindexed: Vec::new(), flushed: 0, synced: 0 }
     }
 
     pub fn append(&mut self, id: ChunkId, bytes: &[u8]) -> io::Result<()> {
@@ -257,6 +259,7 @@ impl Packer {
                 Some(writer) => writer,
                 none => none.insert(self.kept.create_pack()?),
             };
+            self.packs.insert(writer.number);
             self.unindexed.push((id, writer.append(&id, bytes)?));
         }
         Ok(())
@@ -264,9 +267,12 @@ impl Packer {
 
     /// Makes our next sync cover a chunk that another part wrote, and may not have synced.
     pub fn adopt(&mut self, id: ChunkId) -> io::Result<()> {
-        let is_ours = self.unindexed.iter().rev().any(|(ours, _)| *ours == id);
-        let is_unsafe = !is_ours && self.kept.unindexed.lock().contains_key(&id);
-        match is_unsafe.then(|| self.kept.read(&id)).flatten() {
+        let is_covered = match self.kept.unindexed.lock().get(&id) {
+            Some(Unindexed::Queued(_)) => self.unindexed[self.flushed..].iter().any(|(ours, _)| *ours == id),
+            Some(Unindexed::Placed(place)) => self.packs.contains(&place.pack),
+            None => true,
+        };
+        match (!is_covered).then(|| self.kept.read(&id)).flatten() {
             Some(bytes) => self.append(id, &bytes),
             None => Ok(()),
         }

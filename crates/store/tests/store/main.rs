@@ -1,6 +1,7 @@
 //! The whole store, on the real file system.
 
 mod fixture;
+mod leases;
 
 use std::fs;
 use std::os::unix::fs::FileExt;

@@ -1,0 +1,77 @@
+//! What the collector and the receipts need of the disk.
+
+use std::os::unix::fs::MetadataExt;
+
+use keel_machine::{Disk, Kept, Part, Write};
+use keel_proof::content::ChunkId;
+use keel_proof::{ProjectId, Role, Time};
+
+use crate::files_in;
+use crate::fixture::{Server, chunk};
+
+const SIZE: u64 = 300_000;
+
+/// A stopped primary with chunk n leased until time n.
+fn leased(chunks: u64) -> Server {
+    let server = Server::new(Role::Primary);
+    let running = server.start();
+    for number in 0..chunks {
+        let (id, bytes) = chunk(number, SIZE as usize);
+        running.store.write(Part::Depot, Write::Chunk(id, bytes));
+        running.store.write(Part::Depot, Write::Lease(id, Time(number)));
+        running.store.write(Part::Depot, Write::Lease(id, Time(0)));
+    }
+    running.sync(Part::Depot);
+    server
+}
+
+fn space(server: &Server) -> u64 {
+    files_in(&server.path("packs")).iter().map(|pack| pack.metadata().unwrap().blocks() * 512).sum()
+}
+
+#[test]
+fn a_lease_outlives_a_restart_and_spares_its_chunk_and_the_rest_give_their_space_back() {
+    let server = leased(20);
+    assert!(space(&server) < 20 * SIZE * 11 / 10);
+    let ids: Vec<_> = (0..20).map(|number| chunk(number, SIZE as usize).0).collect();
+    let running = server.start();
+    for id in &ids {
+        assert!(running.store.chunk(id).is_some());
+        running.store.write(Part::Depot, Write::Discard(*id, Time(15)));
+    }
+    assert_eq!(ids.iter().filter(|id| running.store.chunk(id).is_some()).count(), 5);
+    drop(running);
+    if cfg!(target_os = "linux") {
+        assert!(space(&server) < 6 * SIZE);
+    }
+    let running = server.start();
+    for (id, number) in ids.iter().zip(0..) {
+        let kept = Kept { size: SIZE, lease: Some(Time(number)) };
+        assert_eq!(running.store.kept(id), (number >= 15).then_some(kept));
+        assert_eq!(running.store.chunk(id).is_some(), number >= 15);
+    }
+}
+
+#[test]
+fn a_synced_lease_vouches_for_a_chunk_that_another_part_has_not_written_out() {
+    let server = Server::new(Role::Primary);
+    let (running, (id, bytes)) = (server.start(), chunk(0, 1000));
+    running.store.write(Part::Tree, Write::Chunk(id, bytes));
+    running.store.write(Part::Depot, Write::Lease(id, Time(1)));
+    running.sync(Part::Depot);
+    assert!(space(&server) > 0);
+}
+
+#[test]
+fn kept_chunks_are_listed_in_the_order_of_their_ids() {
+    let server = Server::new(Role::Primary);
+    let (running, (id, bytes)) = (server.start(), chunk(0, 10));
+    let ids = [1, 255, 256, 1 << 96].map(|project| ChunkId { project: ProjectId(project), ..id });
+    ids.iter().for_each(|id| running.store.write(Part::Depot, Write::Chunk(*id, bytes.clone())));
+    drop(running);
+    let running = server.start();
+    let list =
+        |after, limit| Vec::from_iter(running.store.kept_after(after, limit).iter().map(|kept| kept.0));
+    assert_eq!(list(None, 3), ids[..3]);
+    assert_eq!(list(Some(ids[1]), 9), ids[2..]);
+}
