@@ -82,6 +82,7 @@ impl Ring {
         state.set_grant(project, &owner().public(), Some(Right::Own)).unwrap();
         state.set_note(Note::Owners(project), &1u64).unwrap();
         last.state = state.finish().unwrap();
+        last.head.root = last.state.root();
         Self { directory, lineage, project, view: View(0), last }
     }
 
