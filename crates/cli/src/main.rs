@@ -11,20 +11,26 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// A file store that keeps saved work safe from lost sites and lying servers.
 #[derive(Parser)]
-#[command(name = "keel", version)]
+#[command(name = "keel", version, after_help = commands::user::CODES)]
 struct Cli {
     #[command(subcommand)]
     command: Command,
+    #[command(flatten)]
+    options: commands::user::Options,
 }
 
 #[derive(Subcommand)]
 enum Command {
+    #[command(flatten)]
+    User(commands::user::Command),
     Demo(commands::demo::Args),
     Serve(commands::serve::Args),
 }
 
 fn main() -> ExitCode {
-    let result = match Cli::parse().command {
+    let Cli { command, options } = Cli::parse();
+    let result = match command {
+        Command::User(command) => commands::user::run(&command, &options),
         Command::Demo(args) => commands::demo::run(&args),
         Command::Serve(args) => commands::serve::run(&args),
     };

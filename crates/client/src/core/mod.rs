@@ -75,6 +75,11 @@ pub enum Recency {
     Within(Duration),
 }
 
+impl Recency {
+    /// Any age. For what follows from an earlier answer, such as the next page of a listing.
+    pub const NEVER_BACKWARD: Self = Self::Within(Duration::MAX);
+}
+
 #[derive(Debug)]
 pub enum Done {
     Read(Certified<Reading>),

@@ -3,7 +3,6 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
@@ -15,8 +14,6 @@ use keel_proof::{SiteId, Version, VersionNumber};
 use super::{Client, Pick, User};
 use crate::driver::lock;
 use crate::{Certified, Error, Recency};
-
-const ANY_AGE: Recency = Recency::Within(Duration::MAX);
 
 /// Verified records by path, each with its version.
 #[derive(Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -55,7 +52,7 @@ impl Records {
 impl Client {
     /// Any copy of the catalog can show that a project exists. Only a fresh one can show that it does not.
     pub async fn project(&self, name: &str) -> Result<Project, Error> {
-        for recency in [ANY_AGE, Recency::Fresh] {
+        for recency in [Recency::NEVER_BACKWARD, Recency::Fresh] {
             if lock(&self.0.records).project(name).is_none() {
                 let found = self.visitor().stat(&catalog::project_key(name), Pick::Latest, recency).await?;
                 self.learn(Records::of(&found.value));
@@ -89,7 +86,7 @@ impl Client {
     pub async fn refresh_layout(&self) -> Result<(), Error> {
         let mut records = Box::pin(self.records_under(catalog::LAYOUT.into(), Recency::Fresh)).await;
         if records.is_err() {
-            records = Box::pin(self.records_under(catalog::LAYOUT.into(), ANY_AGE)).await;
+            records = Box::pin(self.records_under(catalog::LAYOUT.into(), Recency::NEVER_BACKWARD)).await;
         }
         records.map(|records| self.learn(records))
     }
@@ -160,7 +157,7 @@ impl User {
             claim.saved()?;
         }
         // The claim raised our floor, so any age will do.
-        let found = self.stat(&key, Pick::Latest, ANY_AGE).await?;
+        let found = self.stat(&key, Pick::Latest, Recency::NEVER_BACKWARD).await?;
         self.client.learn(Records::of(&found.value));
         let project = self.client.project(name).await?;
         if (project.owner, project.home, project.faults) != (self.key(), home, faults) {

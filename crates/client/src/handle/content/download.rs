@@ -3,7 +3,7 @@
 use std::fs::{self, File, TryLockError};
 use std::io::{self, Seek, SeekFrom};
 use std::ops::Range;
-use std::os::unix::fs::{FileExt, MetadataExt};
+use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
@@ -38,9 +38,15 @@ impl User {
     /// Nothing appears at `path` until all of it is verified and synced. If it is cut short, the same
     /// call again goes on from where it stopped.
     pub async fn download_file(&self, key: &Key, content: Content, path: &Path) -> Result<(), Error> {
-        let partial = partial_path(path);
         let failed = || Error::io(format!("cannot write {}", path.display()));
-        let mut file = open_alone(&partial).map_err(failed())?;
+        // One chunk has nothing to resume, and thousands may be on their way, so it holds no file open.
+        if content.depth == 0 {
+            let (bytes, path) = (self.fetch(key, content, WHOLE).await?, path.to_owned());
+            let written = tokio::task::spawn_blocking(move || write_whole(&path, &bytes)).await;
+            return written.map_err(io::Error::other).flatten().map_err(failed());
+        }
+        let partial = partial_path(path);
+        let mut file = open_alone(&partial, path).map_err(failed())?;
         let sound = self.sound_length(key, content, &file).await?;
         file.set_len(sound).and_then(|()| file.seek(SeekFrom::End(0))).map_err(failed())?;
         let mut file = tokio::fs::File::from_std(file);
@@ -51,7 +57,7 @@ impl User {
         file.sync_data().await.and_then(|()| fs::rename(&partial, path)).map_err(failed())
     }
 
-    /// A range of content that is more than one chunk, in memory.
+    /// A range of content, in memory.
     pub(in crate::handle) async fn fetch(
         &self,
         key: &Key,
@@ -146,8 +152,17 @@ fn partial_path(path: &Path) -> PathBuf {
     path.with_file_name(format!(".keel-{name:.16}.part"))
 }
 
-fn open_alone(path: &Path) -> io::Result<File> {
-    let file = File::options().read(true).write(true).create(true).truncate(false).open(path)?;
+fn write_whole(path: &Path, bytes: &[u8]) -> io::Result<()> {
+    let partial = partial_path(path);
+    let file = open_alone(&partial, path)?;
+    let written = file.set_len(0).and_then(|()| file.write_all_at(bytes, 0)).and_then(|()| file.sync_data());
+    written.and_then(|()| fs::rename(&partial, path)).inspect_err(|_| drop(fs::remove_file(&partial)))
+}
+
+/// It takes the mode of the file that it will replace, so that a private file stays private.
+fn open_alone(path: &Path, replaces: &Path) -> io::Result<File> {
+    let mode = fs::metadata(replaces).map_or(0o666, |replaced| replaced.mode() & 0o777 | 0o600);
+    let file = File::options().read(true).write(true).create(true).truncate(false).mode(mode).open(path)?;
     match file.try_lock() {
         // Whoever held the lock until just now may have given the file its final name.
         Ok(()) if fs::symlink_metadata(path)?.ino() == file.metadata()?.ino() => Ok(file),

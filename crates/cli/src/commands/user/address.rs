@@ -1,0 +1,115 @@
+//! How a file is named on the command line.
+
+use std::path::PathBuf;
+use std::{fmt, str::FromStr};
+
+use super::show::printable;
+
+const SCHEME: &str = "keel://";
+
+/// `keel://project/path`. The path is taken as it stands: nothing in it is decoded or resolved.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Address {
+    pub project: String,
+    pub path: String,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Place {
+    Keel(Address),
+    Local(PathBuf),
+    /// `-`: standard input or output.
+    Standard,
+}
+
+impl Address {
+    pub fn is_folder(&self) -> bool {
+        self.path.is_empty() || self.path.ends_with('/')
+    }
+
+    pub fn with_path(&self, path: impl Into<String>) -> Self {
+        Self { project: self.project.clone(), path: path.into() }
+    }
+
+    /// The address of `name` inside this one, taken as a folder.
+    pub fn join(&self, name: &str) -> Self {
+        self.with_path(format!("{}{}{name}", self.path, if self.is_folder() { "" } else { "/" }))
+    }
+
+    pub fn file_name(&self) -> &str {
+        self.path.rsplit('/').next().unwrap_or_default()
+    }
+
+    /// With the path exactly as it is stored, for programs.
+    pub fn url(&self) -> String {
+        format!("{SCHEME}{}/{}", self.project, self.path)
+    }
+
+    /// Parses an address that must name a file.
+    pub fn of_file(text: &str) -> Result<Self, String> {
+        Some(text.parse::<Self>()?)
+            .filter(|address| !address.path.is_empty())
+            .ok_or_else(|| format!("name a file in the project, as in {SCHEME}project/path"))
+    }
+}
+
+/// Parses `demo` or `keel://demo`.
+pub fn project_name(text: &str) -> Result<String, String> {
+    let name = text.strip_prefix(SCHEME).unwrap_or(text).trim_end_matches('/');
+    if name.contains('/') { Err("name a whole project".into()) } else { Ok(name.to_owned()) }
+}
+
+impl FromStr for Address {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        let rest = text.strip_prefix(SCHEME).unwrap_or_default();
+        match rest.split_once('/').unwrap_or((rest, "")) {
+            ("", _) => Err(format!("an address looks like {SCHEME}project/path")),
+            (_, path) if path.len() > keel_proof::limits::PATH_BYTES => {
+                Err("a path may have at most 1024 bytes".into())
+            }
+            (project, path) => Ok(Self { project: project.to_owned(), path: path.to_owned() }),
+        }
+    }
+}
+
+impl FromStr for Place {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        match text {
+            "-" => Ok(Self::Standard),
+            // A mistyped address must not become a local folder named "keel:".
+            _ if text.starts_with("keel:") => text.parse().map(Self::Keel),
+            _ => Ok(Self::Local(text.into())),
+        }
+    }
+}
+
+impl fmt::Display for Address {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(&printable(&self.url()))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_address_needs_its_scheme_and_a_project() {
+        for bad in ["demo/a", "keel:/demo/a", "keel:///a", "keel://"] {
+            assert!(bad.parse::<Address>().is_err(), "{bad}");
+        }
+        assert!("keel:/demo/a".parse::<Place>().is_err());
+        assert!(Address::of_file("keel://demo/").is_err());
+    }
+
+    #[test]
+    fn joining_puts_one_slash_between() {
+        for (folder, path) in [("keel://demo", "x"), ("keel://demo/a", "a/x"), ("keel://demo/a/", "a/x")] {
+            assert_eq!(folder.parse::<Address>().unwrap().join("x").path, path);
+        }
+    }
+}

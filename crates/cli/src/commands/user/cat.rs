@@ -1,0 +1,89 @@
+//! `keel cat`
+
+use std::ops::Range;
+use std::str::FromStr;
+
+use anyhow::{Context, Result};
+
+use super::address::Address;
+use super::desk::Desk;
+
+/// Write files to standard output. Every byte is verified before it is written.
+#[derive(clap::Args)]
+#[command(after_help = "Examples:
+  keel cat keel://demo/notes.txt
+  keel cat --version 2 keel://demo/notes.txt
+  keel cat --range 0-1023 keel://demo/run.h5     the first KiB
+  keel cat --max-stale 1h keel://demo/notes.txt  works at a site that is cut off")]
+pub struct Args {
+    #[arg(required = true, value_name = "ADDRESS", value_parser = Address::of_file)]
+    files: Vec<Address>,
+    /// Read this version, rather than the latest.
+    #[arg(long, value_name = "N")]
+    version: Option<u64>,
+    /// Only these bytes, as in HTTP: FIRST-LAST (both included), FIRST-, or -COUNT for the end.
+    #[arg(long, allow_hyphen_values = true, default_value = "0-", hide_default_value = true)]
+    range: Bytes,
+}
+
+#[derive(Clone, Copy)]
+pub enum Bytes {
+    Between(u64, u64),
+    Last(u64),
+}
+
+pub async fn run(desk: &Desk, args: &Args) -> Result<()> {
+    for address in &args.files {
+        write_out(desk, address, args.version, args.range).await?;
+    }
+    Ok(())
+}
+
+pub async fn write_out(desk: &Desk, address: &Address, version: Option<u64>, bytes: Bytes) -> Result<()> {
+    let (file, _) = desk.find(address, version).await?;
+    let written =
+        desk.user.download(&file.key, file.content, bytes.within(file.content.size), tokio::io::stdout());
+    written.await.with_context(|| address.to_string())
+}
+
+impl Bytes {
+    pub const ALL: Self = Self::Between(0, u64::MAX);
+
+    fn within(self, size: u64) -> Range<u64> {
+        match self {
+            Self::Between(first, last) => first.min(size)..last.saturating_add(1).min(size),
+            Self::Last(count) => size.saturating_sub(count)..size,
+        }
+    }
+}
+
+impl FromStr for Bytes {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let parse = || match text.split_once('-')? {
+            ("", count) => Some(Self::Last(count.parse().ok()?)),
+            (first, "") => Some(Self::Between(first.parse().ok()?, u64::MAX)),
+            (first, last) => {
+                let (first, last) = (first.parse().ok()?, last.parse().ok()?);
+                (first <= last).then_some(Self::Between(first, last))
+            }
+        };
+        parse().ok_or("a range looks like 100-199, 100- or -100")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn ranges_read_as_in_http_and_are_clamped() {
+        let of = |text: &str| text.parse::<Bytes>().map(|bytes| bytes.within(10)).ok();
+        assert_eq!(
+            [of("2-4"), of("2-"), of("-3"), of("-30"), of("20-30")],
+            [2..5, 2..10, 7..10, 0..10, 10..10].map(Some)
+        );
+        assert_eq!([of("4-2"), of("-"), of("7")], [None, None, None]);
+    }
+}

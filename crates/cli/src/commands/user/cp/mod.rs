@@ -1,0 +1,83 @@
+//! `keel cp`: work out which file goes where, and then move them all.
+
+mod landing;
+mod plan;
+mod transfer;
+
+use anyhow::Result;
+use keel_proof::{Condition, VersionNumber};
+
+use super::address::Place;
+use super::batch;
+use super::cat::{Bytes, write_out};
+use super::desk::Desk;
+use super::exit::usage;
+
+/// Copy files into Keel, out of it, or within it. A save has ended only once the ring has signed it.
+#[derive(clap::Args)]
+#[command(after_help = "Examples:
+  keel cp notes.txt keel://demo/                      save, under the same name
+  keel cp keel://demo/notes.txt .                     read back, verified
+  keel cp --if-version 3 notes.txt keel://demo/       only if nobody has saved since version 3
+  keel cp -r results keel://demo/run-7                all that is in results, in parallel
+  tar c results | keel cp - keel://demo/results.tar")]
+pub struct Args {
+    /// Local paths, keel://project/path, or - for standard input.
+    #[arg(required = true, value_name = "SOURCE")]
+    sources: Vec<Place>,
+    /// Likewise, with - for standard output. An address that ends in / is a folder.
+    destination: Place,
+    /// Copy what is in the source folders, and below them.
+    #[arg(short, short_alias = 'R', long)]
+    recursive: bool,
+    /// Read this version, rather than the latest.
+    #[arg(long, value_name = "N", conflicts_with = "recursive")]
+    version: Option<u64>,
+    /// Save only if the latest version is this one. 0 is a file that never existed.
+    #[arg(long, value_name = "N", conflicts_with_all = ["recursive", "if_absent"])]
+    if_version: Option<u64>,
+    /// Save only if there is no such file.
+    #[arg(long)]
+    if_absent: bool,
+}
+
+pub async fn run(desk: &Desk, args: &Args) -> Result<()> {
+    args.check()?;
+    if args.destination == Place::Standard {
+        for source in &args.sources {
+            let Place::Keel(address) = source else { unreachable!("one side is in Keel") };
+            write_out(desk, address, args.version, Bytes::ALL).await?;
+        }
+        return Ok(());
+    }
+    let copies = plan::copies(desk, args).await?;
+    let jobs = copies.into_iter().map(|copy| (copy.source.size(), copy.run(desk, args.condition())));
+    batch::run(desk, "copied", jobs.collect()).await
+}
+
+impl Args {
+    fn check(&self) -> Result<()> {
+        let from_keel = self.sources.iter().all(|source| matches!(source, Place::Keel(_)));
+        let to_keel = matches!(self.destination, Place::Keel(_));
+        let standard = self.sources.contains(&Place::Standard) || self.destination == Place::Standard;
+        if !from_keel && !to_keel {
+            usage("one side must be a keel://project/path")
+        } else if self.version.is_some() && !from_keel {
+            usage("--version picks what to read from Keel; to guard a save, use --if-version")
+        } else if self.condition() != Condition::Always && !to_keel {
+            usage("--if-version and --if-absent guard a save; to read an old version, use --version")
+        } else if self.recursive && standard {
+            usage("-r copies folders, and - is not one")
+        } else {
+            Ok(())
+        }
+    }
+
+    fn condition(&self) -> Condition {
+        match self.if_version {
+            Some(number) => Condition::Version(VersionNumber(number)),
+            None if self.if_absent => Condition::Absent,
+            None => Condition::Always,
+        }
+    }
+}

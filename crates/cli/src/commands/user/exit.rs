@@ -1,0 +1,60 @@
+//! Exit codes, which scripts rely on.
+
+use std::io;
+use std::process::ExitCode;
+
+use keel_client::{Class, Error};
+
+pub const CODES: &str = "\
+Exit codes:
+  1  a fault on this machine    4  conflict                                 7  verification failed
+  2  usage                      5  unavailable, or the outcome is unknown
+  3  not found                  6  denied";
+
+/// What a shell reports for a program that SIGPIPE ended, as in `keel cat ... | head`.
+const READER_LEFT: u8 = 141;
+
+/// Arguments that parse, but make no sense together.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub struct Usage(pub String);
+
+pub fn usage<T>(why: impl Into<String>) -> anyhow::Result<T> {
+    Err(Usage(why.into()).into())
+}
+
+pub fn report(result: anyhow::Result<()>, json: bool) -> ExitCode {
+    let Err(error) = result else { return ExitCode::SUCCESS };
+    if io_kind(&error) == Some(io::ErrorKind::BrokenPipe) {
+        return ExitCode::from(READER_LEFT);
+    }
+    warn(&error, json);
+    ExitCode::from(code(&error))
+}
+
+pub fn warn(error: &anyhow::Error, json: bool) {
+    if json {
+        eprintln!("{}", serde_json::json!({ "error": format!("{error:#}"), "code": code(error) }));
+    } else {
+        eprintln!("keel: {error:#}");
+    }
+}
+
+fn code(error: &anyhow::Error) -> u8 {
+    match error.downcast_ref().map(Error::class).or(error.is::<Usage>().then_some(Class::Usage)) {
+        None | Some(Class::Local) => 1,
+        Some(Class::Usage) => 2,
+        Some(Class::NotFound) => 3,
+        Some(Class::Conflict) => 4,
+        Some(Class::Unavailable) => 5,
+        Some(Class::Denied) => 6,
+        Some(Class::Unverified) => 7,
+    }
+}
+
+fn io_kind(error: &anyhow::Error) -> Option<io::ErrorKind> {
+    match error.downcast_ref() {
+        Some(Error::Io { cause, .. }) => Some(cause.kind()),
+        _ => error.downcast_ref().map(io::Error::kind),
+    }
+}

@@ -1,0 +1,70 @@
+//! The commands that a user runs from their profile: files, projects and sharing.
+
+mod address;
+mod batch;
+mod cat;
+mod cp;
+mod desk;
+mod exit;
+mod log;
+mod ls;
+mod project;
+mod rm;
+mod share;
+mod show;
+mod stat;
+mod whoami;
+
+use std::process::ExitCode;
+
+use anyhow::Result;
+
+use desk::Desk;
+pub use desk::Options;
+pub use exit::CODES;
+
+/// Few enough that their open files stay within the usual limit.
+const DISK_THREADS: usize = 64;
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    Cp(cp::Args),
+    Cat(cat::Args),
+    Ls(ls::Args),
+    Rm(rm::Args),
+    Stat(stat::Args),
+    Log(log::Args),
+    #[command(subcommand)]
+    Project(project::Command),
+    Share(share::Share),
+    Unshare(share::Unshare),
+    /// Show your key, your site and your cluster.
+    Whoami,
+}
+
+pub fn run(command: &Command, options: &Options) -> Result<ExitCode> {
+    let mut builder = tokio::runtime::Builder::new_multi_thread();
+    let runtime = builder.worker_threads(4).max_blocking_threads(DISK_THREADS).enable_all().build()?;
+    let result = runtime.block_on(at_a_desk(command, options));
+    // A thread may still be waiting for standard input.
+    runtime.shutdown_background();
+    Ok(exit::report(result, options.json))
+}
+
+async fn at_a_desk(command: &Command, options: &Options) -> Result<()> {
+    let desk = Desk::open(options)?;
+    let result = match command {
+        Command::Cp(args) => cp::run(&desk, args).await,
+        Command::Cat(args) => cat::run(&desk, args).await,
+        Command::Ls(args) => ls::run(&desk, args).await,
+        Command::Rm(args) => rm::run(&desk, args).await,
+        Command::Stat(args) => stat::run(&desk, args).await,
+        Command::Log(args) => log::run(&desk, args).await,
+        Command::Project(command) => project::run(&desk, command).await,
+        Command::Share(args) => share::share(&desk, args).await,
+        Command::Unshare(args) => share::unshare(&desk, args).await,
+        Command::Whoami => whoami::run(&desk).await,
+    };
+    // "No such file" and "conflict" are answers too.
+    result.and(desk.remember())
+}

@@ -1,0 +1,64 @@
+//! `keel project`
+
+use anyhow::{Context, Result};
+use keel_client::Error;
+use keel_proof::Refusal;
+use keel_proof::catalog::Project;
+use serde_json::json;
+
+use super::address::project_name;
+use super::desk::{Desk, site_named};
+use super::show::{Line, site_name};
+
+/// Create and list projects.
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Create a project that you own. Running it again is harmless.
+    #[command(after_help = "Examples:
+  keel project create corals
+  keel project create scratch --home tokyo --faults 1")]
+    Create {
+        #[arg(value_parser = project_name)]
+        name: String,
+        /// The site where saves are quickest [default: yours].
+        #[arg(long, value_name = "SITE")]
+        home: Option<String>,
+        /// How many of its 3f+1 servers may fail or lie [default: 2, or 1 with under seven sites].
+        #[arg(short, long, value_name = "F")]
+        faults: Option<u8>,
+    },
+    /// List the cluster's projects.
+    Ls,
+}
+
+pub async fn run(desk: &Desk, command: &Command) -> Result<()> {
+    let Command::Create { name, home, faults } = command else { return list(desk).await };
+    let client = desk.user.client();
+    let directory = client.directory();
+    let home = home.as_ref().map_or(Ok(client.site()), |name| site_named(&directory, name))?;
+    let faults = faults.unwrap_or(if directory.rings_for(home, 2).is_empty() { 1 } else { 2 });
+    let project = match desk.user.create_project(name, home, faults).await {
+        Err(Error::Refused(Refusal::Denied)) => {
+            return Err(Error::Refused(Refusal::Denied))
+                .context("only users whom the administrators enrolled create projects");
+        }
+        result => result?,
+    };
+    let text =
+        format!("keel://{name} is yours, at home in {}, with f = {faults}", site_name(&directory, home));
+    desk.show([Line { text, ..line(desk, &project) }])
+}
+
+pub async fn list(desk: &Desk) -> Result<()> {
+    let projects = desk.user.client().projects(desk.recency).await?;
+    desk.show(projects.iter().map(|project| line(desk, project)))
+}
+
+fn line(desk: &Desk, Project { name, home, faults, owner, .. }: &Project) -> Line {
+    let home = site_name(&desk.user.client().directory(), *home);
+    let founder = if *owner == desk.user.key() { "you".into() } else { format!("{owner:.8}") };
+    Line {
+        text: format!("{name:<24} home {home:<12} f = {faults}  created by {founder}"),
+        json: json!({ "name": name, "home": home, "faults": faults, "creator": owner.to_string() }),
+    }
+}

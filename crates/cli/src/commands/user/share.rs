@@ -1,0 +1,94 @@
+//! `keel share` and `keel unshare`
+
+use anyhow::{Context, Result};
+use keel_client::{Error, Recency};
+use keel_proof::{PublicKey, Refusal, Right};
+use serde_json::json;
+
+use super::address::project_name;
+use super::desk::Desk;
+use super::exit::usage;
+use super::show::{self, Line, printable};
+
+/// Give someone a right in a project that you own, or change the one they have.
+#[derive(clap::Args)]
+#[command(after_help = "Examples:
+  keel share demo alice
+  keel share demo alice --right write")]
+pub struct Share {
+    #[command(flatten)]
+    target: Target,
+    #[arg(long, value_enum, default_value = "read")]
+    right: Level,
+}
+
+/// Take someone's right in a project away.
+#[derive(clap::Args)]
+#[command(after_help = "Example:
+  keel unshare demo alice")]
+pub struct Unshare {
+    #[command(flatten)]
+    target: Target,
+}
+
+#[derive(clap::Args)]
+struct Target {
+    #[arg(value_parser = project_name)]
+    project: String,
+    /// An enrolled user's name, or the key that their `keel whoami` shows.
+    user: String,
+}
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum Level {
+    Read,
+    Write,
+    /// Write, and share with others.
+    #[value(alias = "own")]
+    Owner,
+}
+
+pub async fn share(desk: &Desk, args: &Share) -> Result<()> {
+    let (right, may) = match args.right {
+        Level::Read => (Right::Read, "read"),
+        Level::Write => (Right::Write, "write"),
+        Level::Owner => (Right::Own, "write and share"),
+    };
+    grant(desk, &args.target, Some(right), &format!("may {may}")).await
+}
+
+pub async fn unshare(desk: &Desk, args: &Unshare) -> Result<()> {
+    grant(desk, &args.target, None, "may no longer use").await
+}
+
+async fn grant(desk: &Desk, target: &Target, right: Option<Right>, effect: &str) -> Result<()> {
+    let project = desk.user.client().project(&target.project).await?;
+    let key = key_of(desk, &target.user).await?;
+    let outcome = desk.user.share(project.id, vec![(key, right)]).await?;
+    match outcome.saved() {
+        Err(error @ Error::Refused(Refusal::Invalid)) => {
+            return Err(error).context("a project must keep an owner, and a key must be sound");
+        }
+        result => result?,
+    };
+    let json = json!({
+        "project": project.name,
+        "user": key.to_string(),
+        "right": right.map(|right| format!("{right:?}").to_lowercase()),
+        "certificate": show::certificate(&desk.user.client().directory(), &outcome),
+    });
+    desk.show([Line { text: format!("{} {effect} keel://{}", printable(&target.user), project.name), json }])
+}
+
+async fn key_of(desk: &Desk, user: &str) -> Result<PublicKey> {
+    if let Ok(key) = user.parse() {
+        return Ok(key);
+    }
+    let mut users = desk.user.client().users(Recency::Fresh).await?;
+    users.retain(|enrolled| enrolled.name == user && !enrolled.revoked);
+    match users.as_slice() {
+        [enrolled] => Ok(enrolled.key),
+        [] => Err(Error::NotFound(format!("nobody is enrolled as {user:?}; give their key instead")).into()),
+        _ => usage(format!("several users are named {user:?}; give the key instead")),
+    }
+}

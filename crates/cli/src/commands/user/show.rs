@@ -1,0 +1,107 @@
+//! Results as a person reads them, and as a program does.
+
+use std::time::{Duration, UNIX_EPOCH};
+
+use keel_client::Certified;
+use keel_proof::{Directory, Outcome, ServerId, SiteId, Time, Version};
+use serde_json::{Value, json};
+
+use super::address::Address;
+
+/// The last second of the year 9999, where the date format ends.
+const END_OF_DATES: Duration = Duration::from_secs(253_402_300_799);
+
+/// One result, in both forms.
+pub struct Line {
+    pub text: String,
+    pub json: Value,
+}
+
+/// Names come from other people, and must not be able to drive a terminal or fake a line.
+pub fn printable(name: &str) -> String {
+    let escape =
+        |letter: char| if letter.is_control() { letter.escape_default().to_string() } else { letter.into() };
+    name.chars().map(escape).collect()
+}
+
+pub fn table(rows: &[(&str, String)]) -> String {
+    rows.iter().map(|(name, value)| format!("{name:<10} {value}")).collect::<Vec<_>>().join("\n")
+}
+
+pub fn date(time: Time) -> String {
+    humantime::format_rfc3339_seconds(UNIX_EPOCH + time.since(Time(0)).min(END_OF_DATES)).to_string()
+}
+
+pub fn site_name(directory: &Directory, site: SiteId) -> String {
+    directory.sites.get(&site).map_or_else(|| format!("site {site}"), |site| site.name.clone())
+}
+
+/// The sites whose members signed.
+pub fn signers<T>(directory: &Directory, evidence: &Certified<T>) -> Vec<String> {
+    let site = |id: &ServerId| match directory.servers.get(id) {
+        Some(server) => site_name(directory, server.site),
+        None => format!("server {id}"),
+    };
+    evidence.certificate.votes.iter().map(|(server, _)| site(server)).collect()
+}
+
+pub fn certificate<T>(directory: &Directory, evidence: &Certified<T>) -> Value {
+    let head = &evidence.certificate.head;
+    json!({
+        "ring": head.ring.0,
+        "epoch": head.epoch.0,
+        "height": head.height.0,
+        "time": date(head.time),
+        "signers": signers(directory, evidence),
+    })
+}
+
+pub fn version(address: &Address, version: &Version) -> Value {
+    let metadata =
+        version.metadata.iter().map(|(name, value)| (name.clone(), json!(String::from_utf8_lossy(value))));
+    json!({
+        "url": address.url(),
+        "path": address.path,
+        "version": version.number.0,
+        "deleted": version.content.is_none(),
+        "size": version.content.map(|content| content.size),
+        "root": version.content.map(|content| content.root.to_string()),
+        "time": date(version.time),
+        "author": version.author.to_string(),
+        "request": version.request.to_string(),
+        "metadata": metadata.collect::<serde_json::Map<_, _>>(),
+    })
+}
+
+/// What an update did, such as "saved". Any other outcome than that is an error.
+pub fn update(
+    directory: &Directory,
+    did: &str,
+    address: &Address,
+    outcome: &Certified<Outcome>,
+) -> Result<Line, keel_client::Error> {
+    let number = outcome.saved()?;
+    Ok(Line {
+        text: format!(
+            "{did} {address} as version {number}, signed by {}",
+            signers(directory, outcome).join(", ")
+        ),
+        json: json!({
+            "url": address.url(),
+            "outcome": did,
+            "version": number.0,
+            "certificate": certificate(directory, outcome),
+        }),
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn hostile_names_and_times_are_shown_harmlessly() {
+        assert_eq!(printable("résumé\n\x1b[2J"), "résumé\\n\\u{1b}[2J");
+        assert_eq!(date(Time(u64::MAX)), "9999-12-31T23:59:59Z");
+    }
+}

@@ -1,0 +1,46 @@
+//! `keel stat`
+
+use anyhow::Result;
+
+use super::address::Address;
+use super::desk::Desk;
+use super::show::{self, Line, printable};
+
+/// Show a file's version, size and author, and who vouches for them.
+#[derive(clap::Args)]
+#[command(after_help = "Examples:
+  keel stat keel://demo/notes.txt
+  keel stat --json keel://demo/notes.txt | jq .version")]
+pub struct Args {
+    #[arg(value_parser = Address::of_file)]
+    address: Address,
+    /// Show this version, rather than the latest.
+    #[arg(long, value_name = "N")]
+    version: Option<u64>,
+}
+
+pub async fn run(desk: &Desk, args: &Args) -> Result<()> {
+    let (file, found) = desk.find(&args.address, args.version).await?;
+    let version = found.as_ref().expect("it was found");
+    let (directory, head) = (desk.user.client().directory(), &found.certificate.head);
+    let age = found.age.as_secs_f64();
+    let mut rows = vec![
+        ("file", file.address.to_string()),
+        ("version", file.number.to_string()),
+        ("size", format!("{} bytes", file.content.size)),
+        ("root", file.content.root.to_string()),
+        ("saved", show::date(version.time)),
+        ("author", version.author.to_string()),
+        ("signed by", show::signers(&directory, &found).join(", ")),
+        ("head", format!("ring {}, epoch {}, height {}", head.ring, head.epoch, head.height)),
+        ("answer", if found.age.is_zero() { "fresh".into() } else { format!("at most {age:.1} s old") }),
+    ];
+    let label =
+        |(name, value): (_, &keel_proof::Blob)| format!("{name} = {}", String::from_utf8_lossy(value));
+    rows.extend(version.metadata.iter().map(|entry| ("metadata", printable(&label(entry)))));
+
+    let mut json = show::version(&file.address, version);
+    json["age_s"] = age.into();
+    json["certificate"] = show::certificate(&directory, &found);
+    desk.show([Line { text: show::table(&rows), json }])
+}

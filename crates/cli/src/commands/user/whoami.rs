@@ -1,0 +1,34 @@
+//! `keel whoami`
+
+use std::time::Duration;
+
+use anyhow::Result;
+use serde_json::json;
+
+use super::desk::Desk;
+use super::show::{self, Line, printable};
+
+/// Only the name needs the cluster, and the rest is wanted most when that is out of reach.
+const PATIENCE: Duration = Duration::from_secs(2);
+
+pub async fn run(desk: &Desk) -> Result<()> {
+    let (client, key) = (desk.user.client(), desk.user.key().to_string());
+    let directory = client.directory();
+    let (site, folder) =
+        (show::site_name(&directory, client.site()), desk.profile.folder().display().to_string());
+    let (name, standing) = match desk.user.with_patience(PATIENCE).enrolment(desk.recency).await {
+        Ok(Some(user)) => (Some(user.name), if user.revoked { "revoked" } else { "enrolled" }),
+        Ok(None) => (None, "not enrolled"),
+        Err(_) => (None, "unknown: the catalog did not answer"),
+    };
+    let text = show::table(&[
+        ("user", name.as_ref().map_or(standing.into(), |name| format!("{} ({standing})", printable(name)))),
+        ("key", key.clone()),
+        ("site", site.clone()),
+        ("cluster", format!("{} ({})", directory.founding.name, directory.cluster)),
+        ("profile", folder.clone()),
+    ]);
+    let cluster = directory.cluster.to_string();
+    let json = json!({ "name": name, "standing": standing, "key": key, "site": site, "cluster": cluster, "profile": folder });
+    desk.show([Line { text, json }])
+}
