@@ -4,7 +4,8 @@ use std::io::{self, IsTerminal};
 use std::sync::mpsc::Sender;
 use std::{panic, process, thread};
 
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use rustix::process::{Resource, Rlimit, Signal, getrlimit, setrlimit};
+use tokio::signal::unix::{SignalKind, signal};
 use tracing_subscriber::EnvFilter;
 
 use crate::Error;
@@ -38,6 +39,12 @@ pub(crate) fn report_panics(fatal: Sender<Error>) {
             let _ = fatal.send(Error::Panicked(name));
         }
     }));
+}
+
+/// A write past the limit on a file's size then fails as on a full disk, rather than killing the server
+/// without a word. Must be called within a tokio runtime.
+pub(crate) fn survive_file_size_limit() {
+    let _ = signal(SignalKind::from_raw(Signal::XFSZ.as_raw()));
 }
 
 /// Takes all the open files that the process is allowed, and says how many that is.

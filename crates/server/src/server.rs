@@ -12,7 +12,7 @@ use tokio::runtime::{self, Runtime};
 use crate::driver::{Clock, drive};
 use crate::intake::Intake;
 use crate::mailbox::Mailboxes;
-use crate::process::{NETWORK_THREAD, raise_file_limit, report_panics};
+use crate::process::{NETWORK_THREAD, raise_file_limit, report_panics, survive_file_size_limit};
 use crate::signer::Signer;
 use crate::world::World;
 use crate::{Counters, Error, Folder};
@@ -49,6 +49,10 @@ impl Server {
         let (stop, fatal) = mpsc::channel();
         report_panics(stop.clone());
 
+        let runtime = network_runtime(config.network_threads(me.role))?;
+        let entered = runtime.enter();
+        survive_file_size_limit();
+
         let verifier = Verifier::default();
         let mailboxes = Arc::new(Mailboxes::new(parts(me.role), config.queue_bytes(me.role)));
         let report = completions(Arc::clone(&mailboxes), stop);
@@ -56,8 +60,6 @@ impl Server {
             Store::open(&folder.data(), &config.store(me.role), &directory, &verifier, report)?;
         let store = Arc::new(store);
 
-        let runtime = network_runtime(config.network_threads(me.role))?;
-        let entered = runtime.enter();
         let address = config.listen.as_ref().unwrap_or(&me.address);
         let listener =
             keel_net::listen(address).map_err(|error| Error::Listen { address: address.clone(), error })?;

@@ -20,7 +20,9 @@ pub enum Error {
 impl Error {
     pub(crate) fn at(folder: &Path, source: io::Error) -> Self {
         match source.kind() {
-            io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded => Self::Full(folder.into()),
+            io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded | io::ErrorKind::FileTooLarge => {
+                Self::Full(folder.into())
+            }
             io::ErrorKind::Unsupported => Self::Format { folder: folder.into(), source },
             _ => Self::Disk { folder: folder.into(), source },
         }
