@@ -30,6 +30,12 @@ impl Frame {
         Some(Self(bytes.into()))
     }
 
+    /// What a hostile peer might send.
+    #[cfg(test)]
+    pub(crate) fn raw(bytes: &'static [u8]) -> Self {
+        Self(Bytes::from_static(bytes))
+    }
+
     pub(crate) fn bytes(&self) -> &[u8] {
         &self.0
     }

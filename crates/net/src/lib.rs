@@ -18,6 +18,8 @@ mod network;
 mod outbox;
 mod socket;
 mod strands;
+#[cfg(test)]
+mod tests;
 mod tls;
 mod wan;
 

@@ -5,14 +5,18 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
 use std::time::{Duration, Instant};
 
 use keel_machine::{Link, Peer};
-use keel_net::{Dialer, Dialled, Endpoint, Inbox, LinkError, LinkEvent, Network, Refusal, Wan, random_key};
 use keel_proof::{Administrators, ClusterId, Directory, Epoch, Hash, Layout, Role, SecretKey};
 use keel_proof::{Server, ServerId, Site, SiteId, Time};
 use keel_wire::reply::{Declined, Reply};
-use keel_wire::{Lane, Message, Tag};
+use keel_wire::{Lane, Message, Tag, VERSION};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
+
+use crate::hello::Hello;
+use crate::{
+    Dialer, Dialled, Endpoint, Frame, Inbox, LinkError, LinkEvent, Network, Refusal, Wan, random_key,
+};
 
 /// Four servers that are all listed at one address, where the first listens.
 struct Cluster {
@@ -39,7 +43,7 @@ impl Inbox for Echo {
 
 impl Cluster {
     fn new() -> (Self, TcpListener) {
-        let listener = keel_net::listen("127.0.0.1:0").unwrap();
+        let listener = crate::listen("127.0.0.1:0").unwrap();
         let keys: Vec<_> = (0..4).map(|_| random_key()).collect();
         let site = |id: u16| Site { id: SiteId(id), name: id.to_string(), round_trips_ms: vec![] };
         let server = |id: u16| Server {
@@ -157,6 +161,14 @@ async fn a_dialer_is_told_what_is_wrong() {
     let refused = Caller::new(&foreign, cluster.server(0)).ask(1).await;
     assert_eq!(refused, Err(Refusal::Cluster(cluster.directory.cluster).into()));
 
+    let (sender, events) = unbounded_channel();
+    let dialer = Dialer { site: SiteId(0), server: None };
+    let hello = Hello { version: VERSION + 1, cluster: cluster.directory.cluster, lane: Lane::Votes, strand: 0, dialer };
+    let link =
+        Dialled::spawn(&ours, cluster.server(0), hello, move |event| drop(sender.send(event)));
+    let refused = Caller { link, events }.ask(1).await;
+    assert_eq!(refused, Err(Refusal::Version { server: VERSION, dialer: VERSION + 1 }.into()));
+
     network.limit_clients(0);
     assert_eq!(cluster.client().ask(1).await, Err(Refusal::Full.into()));
 }
@@ -169,7 +181,7 @@ async fn a_link_reports_that_it_is_down_and_comes_back() {
     assert_eq!(client.ask(1).await, Err(LinkError::NotListening));
     assert!(client.link.is_down());
 
-    let _server = cluster.serve(keel_net::listen(&cluster.server(0).address).unwrap(), None);
+    let _server = cluster.serve(crate::listen(&cluster.server(0).address).unwrap(), None);
     while client.ask(1).await.is_err() {}
     assert!(!client.link.is_down());
 }
@@ -187,6 +199,19 @@ async fn garbage_and_silent_connections_keep_nobody_out() {
         silent.push(TcpStream::connect(address).await.unwrap());
     }
     assert_eq!(cluster.client().ask(1).await, Ok(message(1, 0)));
+}
+
+#[tokio::test]
+async fn an_oversized_or_malformed_frame_ends_only_its_own_connection() {
+    let (cluster, listener) = Cluster::new();
+    let _server = cluster.serve(listener, None);
+    let mut bystander = cluster.client();
+    for frame in [b"\xff\xff\xff\xff".as_slice(), b"\x02\0\0\0\xff\xff", b"\0\0\0\0"] {
+        let mut hostile = cluster.client();
+        hostile.link.send_frame(Frame::raw(frame));
+        assert_eq!(hostile.next().await, Err(LinkError::Closed));
+        assert_eq!(bystander.ask(1).await, Ok(message(1, 0)));
+    }
 }
 
 #[derive(Default)]
@@ -219,9 +244,7 @@ async fn the_wide_area_is_never_early_and_loses_what_is_cut_off() {
         round_trips.push(start.elapsed());
     }
     assert!(round_trips[0] >= 6 * ONE_WAY, "the first pays for the handshakes");
-    round_trips.sort();
-    assert!(round_trips[0] >= 2 * ONE_WAY);
-    println!("median round trip: {:?} for {:?}", round_trips[10], 2 * ONE_WAY);
+    assert!(round_trips.iter().all(|round_trip| *round_trip >= 2 * ONE_WAY));
 
     far.cut.store(true, SeqCst);
     client.link.send(&message(100, 0));
