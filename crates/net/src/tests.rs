@@ -163,9 +163,14 @@ async fn a_dialer_is_told_what_is_wrong() {
 
     let (sender, events) = unbounded_channel();
     let dialer = Dialer { site: SiteId(0), server: None };
-    let hello = Hello { version: VERSION + 1, cluster: cluster.directory.cluster, lane: Lane::Votes, strand: 0, dialer };
-    let link =
-        Dialled::spawn(&ours, cluster.server(0), hello, move |event| drop(sender.send(event)));
+    let hello = Hello {
+        version: VERSION + 1,
+        cluster: cluster.directory.cluster,
+        lane: Lane::Votes,
+        strand: 0,
+        dialer,
+    };
+    let link = Dialled::spawn(&ours, cluster.server(0), hello, move |event| drop(sender.send(event)));
     let refused = Caller { link, events }.ask(1).await;
     assert_eq!(refused, Err(Refusal::Version { server: VERSION, dialer: VERSION + 1 }.into()));
 
