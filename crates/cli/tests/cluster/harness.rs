@@ -74,10 +74,10 @@ impl Cluster {
         profile.directory().servers.values().find(|server| server.name == name).unwrap().address.clone()
     }
 
-    /// A `keel` command of the demo's user.
+    /// A `keel` command of the demo's user, in the demo's folder.
     pub fn keel(&self, arguments: &[&str]) -> Command {
         let mut command = keel(arguments);
-        command.env(HOME_VARIABLE, self.folder().join("home"));
+        command.env(HOME_VARIABLE, self.folder().join("home")).current_dir(self.folder());
         command
     }
 
@@ -93,6 +93,11 @@ impl Cluster {
         eventually("the servers are gone", || !names.iter().any(|name| self.is_running(name)));
     }
 
+    pub fn kill_all(&self) {
+        let profile = self.profile();
+        self.kill(&Vec::from_iter(profile.directory().servers.values().map(|server| server.name.as_str())));
+    }
+
     pub fn restart(&mut self, name: &str) {
         let mut command = keel(&["serve", "--exit-with-parent"]);
         let log = fs::File::options().append(true).open(self.server(name).join("server.log")).unwrap();
@@ -102,9 +107,7 @@ impl Cluster {
 
     /// `kill -9` of every process, and then a new demo on the same folder.
     pub fn crash_and_resume(&mut self) {
-        let profile = self.profile();
-        let names: Vec<_> = profile.directory().servers.values().map(|server| server.name.as_str()).collect();
-        self.kill(&names);
+        self.kill_all();
         self.demo.signal(Signal::KILL);
         self.demo.0.wait().unwrap();
         self.demo = resume(self.folder());
@@ -131,7 +134,7 @@ pub fn keel(arguments: &[&str]) -> Command {
     command
 }
 
-pub fn pid_in(server: &Path) -> Pid {
+fn pid_in(server: &Path) -> Pid {
     Pid::from_raw(fs::read_to_string(server.join("server.pid")).unwrap().trim().parse().unwrap()).unwrap()
 }
 
