@@ -4,6 +4,8 @@
 //! drops, delays, rewrites and invents what goes in and out. Like any machine it does no IO and draws
 //! its chances from the context's entropy, so the lab and the simulator run the same attacks.
 
+#![warn(clippy::disallowed_methods, clippy::iter_over_hash_type)]
+
 mod attacks;
 mod corrupted;
 mod dice;

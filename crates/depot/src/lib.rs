@@ -11,6 +11,8 @@
 //! In the background, a member fetches what was certified without it (`fill`), compares its chunks with
 //! the versions that need them (`census`), and reads them back (`scrub`).
 
+#![warn(clippy::disallowed_methods, clippy::iter_over_hash_type)]
+
 mod census;
 mod fetch;
 mod fill;

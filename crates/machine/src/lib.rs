@@ -4,6 +4,8 @@
 //! runs them in turn, and an adversary wraps them. Reads of the [`Disk`] are the one thing that a
 //! machine does for itself: what is read is named by its hash, so it cannot change an answer.
 
+#![warn(clippy::disallowed_methods, clippy::iter_over_hash_type)]
+
 mod action;
 mod clock;
 mod event;

@@ -3,6 +3,8 @@
 //! Nothing here does IO or reads a clock. A value from outside is a claim until the [`Verifier`] has
 //! wrapped it in [`Verified`].
 
+#![warn(clippy::disallowed_methods, clippy::iter_over_hash_type)]
+
 pub mod catalog;
 pub mod content;
 pub mod limits;

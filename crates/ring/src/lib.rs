@@ -8,6 +8,8 @@
 //! The rest is for when that fails: `watch` and `view_change` replace a leader, `catch_up` fetches
 //! what a member missed, and `rejoin` brings one back after a restart or a lost disk.
 
+#![warn(clippy::disallowed_methods, clippy::iter_over_hash_type)]
+
 mod checkpoint;
 mod primary;
 mod record;

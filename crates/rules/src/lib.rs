@@ -4,6 +4,8 @@
 //! finds the same root. An entry fails in one of two ways. One that no honest leader would propose is
 //! *invalid*, and so is its batch. Any other gets an outcome, which may be a refusal, and is certified.
 
+#![warn(clippy::disallowed_methods, clippy::iter_over_hash_type)]
+
 mod admit;
 mod catalog;
 mod draft;

@@ -10,6 +10,8 @@
 //! - A server answers reads of a ring only once it has caught up since it started.
 //! - All that a peer or a client can make it hold is bounded, and times out.
 
+#![warn(clippy::disallowed_methods, clippy::iter_over_hash_type)]
+
 mod budget;
 mod chain;
 mod copy;

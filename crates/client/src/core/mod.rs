@@ -3,6 +3,8 @@
 //!
 //! Each operation is an errand with one timer. The errands share what the client has learnt.
 
+#![warn(clippy::disallowed_methods, clippy::iter_over_hash_type)]
+
 mod content;
 mod errand;
 mod knowledge;
