@@ -33,7 +33,7 @@ pub enum Error {
     #[error("no known ring holds this project")]
     NoRing,
     /// Nothing was sent.
-    #[error("the request is not valid: {0}")]
+    #[error("{}", complaint(.0))]
     Invalid(Invalid),
     #[error("{what}: {cause}")]
     Io { what: String, cause: io::Error },
@@ -104,6 +104,13 @@ impl Error {
     /// For `map_err`: an IO error, with what was being attempted.
     pub fn io(what: impl fmt::Display) -> impl FnOnce(io::Error) -> Self {
         move |cause| Self::Io { what: what.to_string(), cause }
+    }
+}
+
+fn complaint(why: &Invalid) -> String {
+    match why {
+        Invalid::Malformed(flaw) => (*flaw).into(),
+        why => format!("the request is not valid: {why}"),
     }
 }
 

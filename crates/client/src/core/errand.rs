@@ -113,8 +113,8 @@ impl Troubles {
         matches!(self.0.get(&server), Some(Trouble::Lied(_)))
     }
 
-    pub fn all(&self) -> impl Iterator<Item = &Trouble> {
-        self.0.values()
+    pub fn of(&self, server: ServerId) -> Option<&Trouble> {
+        self.0.get(&server)
     }
 
     /// What the troublesome did, and that the rest of `awaited` did nothing.

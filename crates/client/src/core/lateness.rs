@@ -15,8 +15,9 @@ impl Slack {
         Self::between(Duration::from_millis(100), Duration::from_millis(350))
     }
 
-    pub fn for_reads() -> Self {
-        Self::between(Duration::from_millis(40), Duration::from_millis(400))
+    /// Only a fresh read waits for a signer.
+    pub fn for_reads(fresh: bool) -> Self {
+        Self::between(Duration::from_millis(40), Duration::from_millis(if fresh { 350 } else { 120 }))
     }
 
     fn between(least: Duration, most: Duration) -> Self {

@@ -37,10 +37,11 @@ struct Stop {
     avoided_until: Instant,
 }
 
-/// The next server to ask, and when to stop waiting for it alone.
+/// The next server to ask, and what its answer may take.
 pub(crate) struct Choice {
     pub server: ServerId,
-    pub hedge_after: Duration,
+    pub network: Duration,
+    pub slack: Duration,
 }
 
 impl Route {
@@ -53,7 +54,7 @@ impl Route {
     ) -> Self {
         let mut sites: Vec<SiteId> = directory.sites.keys().copied().collect();
         sites.sort_by_key(|site| (*site != from, directory.delay(from, *site)));
-        let mut route = Self { stops: Vec::new(), local: 0, slack: Slack::for_reads() };
+        let mut route = Self { stops: Vec::new(), local: 0, slack: Slack::for_reads(fresh) };
         for site in sites {
             let mut to_members: Vec<_> =
                 committee.members.iter().map(|member| 2 * directory.delay(site, member.site)).collect();
@@ -96,7 +97,7 @@ impl Route {
         if !avoided && stop.misses > MISSES_FORGIVEN {
             stop.avoid(now);
         }
-        Some(Choice { server: stop.server, hedge_after: stop.least + stop.fetch + self.slack.allowed() })
+        Some(Choice { server: stop.server, network: stop.least + stop.fetch, slack: self.slack.allowed() })
     }
 
     pub fn is_local(&self, server: ServerId) -> bool {

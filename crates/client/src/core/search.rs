@@ -1,6 +1,7 @@
 //! One errand's walk along a [`Route`](super::route::Route): a server at a time, in rounds.
 //!
-//! A server that is late stays asked, so the first good answer wins, whoever sends it.
+//! A server that is late stays asked, so the first good answer wins, whoever sends it. Each one
+//! that is late doubles the slack for the next, or a general overload would multiply every read.
 
 use std::time::Duration;
 
@@ -11,11 +12,14 @@ use super::errand::Turn;
 
 const FIRST_PAUSE: Duration = Duration::from_millis(50);
 const LONGEST_PAUSE: Duration = Duration::from_secs(1);
+const MOST_DOUBLINGS: u32 = 3;
 
 pub(crate) struct Search {
     ring: RingId,
     fresh: bool,
     round: u32,
+    /// How many servers have been late.
+    silent: u32,
     /// In this round, with when.
     asked: Vec<(ServerId, Instant)>,
     /// The server asked last, until it is late or fails.
@@ -28,7 +32,7 @@ pub(crate) struct Search {
 impl Search {
     pub fn new(ring: RingId, fresh: bool) -> Self {
         let (wake, allowance) = Default::default();
-        Self { ring, fresh, round: 0, asked: Vec::new(), awaited: None, wake, allowance }
+        Self { ring, fresh, round: 0, silent: 0, asked: Vec::new(), awaited: None, wake, allowance }
     }
 
     pub fn allowing(self, allowance: Duration) -> Self {
@@ -45,6 +49,7 @@ impl Search {
         let (route, servers) = turn.knowledge.route(self.ring, self.fresh);
         if let Some(server) = self.awaited.take() {
             route.missed(now, server);
+            self.silent += u32::from(now >= self.wake);
         }
         let Some(choice) = route.choose(now, servers, |server| self.asked_at(server).is_some()) else {
             self.asked.clear();
@@ -54,7 +59,8 @@ impl Search {
         };
         self.asked.push((choice.server, now));
         self.awaited = Some(choice.server);
-        self.wake = now + choice.hedge_after + self.allowance;
+        self.wake =
+            now + choice.network + choice.slack * (1 << self.silent.min(MOST_DOUBLINGS)) + self.allowance;
         self.awaited
     }
 

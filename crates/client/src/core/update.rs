@@ -202,9 +202,10 @@ impl Update {
         let busy = trouble == Trouble::Declined(Declined::Busy);
         self.troubles.note(turn, from, trouble);
         let committee = turn.knowledge.committee(self.ring);
-        if self.troubles.all().filter(|trouble| rejects(trouble, committee.epoch)).count()
-            >= committee.quorum()
-        {
+        // Any server can send us words, and any number of those outside the ring may lie.
+        let busy = busy && committee.member(from).is_ok();
+        let said = committee.servers().filter_map(|member| self.troubles.of(member));
+        if said.filter(|trouble| rejects(trouble, committee.epoch)).count() >= committee.quorum() {
             return Some(Err(self.give_up(turn)));
         }
         if self.sent_in < Some(committee.epoch) {

@@ -134,7 +134,8 @@ impl User {
         Self { patience: Some(patience), ..self.clone() }
     }
 
-    pub(crate) fn session(&self) -> &Session {
+    /// Holds the floors, for a program that keeps them somewhere other than in a [`crate::Profile`].
+    pub fn session(&self) -> &Session {
         &self.session
     }
 

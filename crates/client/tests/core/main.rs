@@ -1,6 +1,7 @@
 //! The core against servers that forge, replay, decline and stay silent. Each test plays the servers,
 //! with real keys, real rules and real proofs.
 
+mod profile;
 mod reads;
 mod ring;
 mod stage;

@@ -241,3 +241,15 @@ fn a_save_follows_a_handover_and_then_distrusts_the_old_keys() {
     stage.reply(ServerId(10), answer(&moment, &prepared));
     assert_eq!(stage.outcome(), SAVED);
 }
+
+#[test]
+fn only_a_quorum_of_members_can_talk_a_client_out_of_waiting() {
+    let ring = Ring::new();
+    let mut stage = Stage::new(&ring, HOME, owner());
+    stage.save(&ring);
+    for server in [1, 2, 11, 12, 0, 10, 20] {
+        assert!(stage.result().is_none());
+        stage.reply(ServerId(server), Reply::Declined(Declined::Invalid(Epoch(0), "no".into())));
+    }
+    assert!(matches!(stage.result(), Some(Err(Error::Unknown { .. }))));
+}

@@ -1,6 +1,7 @@
 //! `keel stat`
 
 use anyhow::Result;
+use keel_client::Recency;
 
 use super::address::Address;
 use super::desk::Desk;
@@ -33,7 +34,10 @@ pub async fn run(desk: &Desk, args: &Args) -> Result<()> {
         ("author", version.author.to_string()),
         ("signed by", show::signers(&directory, &found).join(", ")),
         ("head", format!("ring {}, epoch {}, height {}", head.ring, head.epoch, head.height)),
-        ("answer", if found.age.is_zero() { "fresh".into() } else { format!("at most {age:.1} s old") }),
+        (
+            "answer",
+            if desk.recency == Recency::Fresh { "fresh".into() } else { format!("at most {age:.1} s old") },
+        ),
     ];
     let label =
         |(name, value): (_, &keel_proof::Blob)| format!("{name} = {}", String::from_utf8_lossy(value));

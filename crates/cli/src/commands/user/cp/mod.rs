@@ -13,7 +13,7 @@ use super::cat::{Bytes, write_out};
 use super::desk::Desk;
 use super::exit::usage;
 
-/// Copy files into Keel, out of it, or within it. A save has ended only once the ring has signed it.
+/// Copy files into Keel, out of it, or within it.
 #[derive(clap::Args)]
 #[command(after_help = "Examples:
   keel cp notes.txt keel://demo/                      save, under the same name
