@@ -5,4 +5,5 @@ mod commands;
 mod demo;
 mod faults;
 mod harness;
+mod large_files;
 mod writers;

@@ -1,0 +1,151 @@
+//! Files of many chunks: what moves, what resumes, and what survives.
+
+use std::fs;
+use std::io::Write;
+use std::os::unix::fs::FileExt;
+use std::path::PathBuf;
+use std::process::Stdio;
+
+use keel_client::{Pick, Recency, Staged, User};
+use keel_proof::content::Content;
+use keel_proof::{Condition, Hash, Key, Metadata};
+use tokio::io::AsyncReadExt;
+
+use crate::harness::{Cluster, PATIENCE, Process, RING, eventually, succeeds};
+
+const MIB: usize = 1024 * 1024;
+
+fn noise(seed: u8, length: usize) -> Vec<u8> {
+    (0..length / 32).flat_map(|at| Hash::of("noise", &(seed, at)).0).collect()
+}
+
+async fn connect(cluster: &Cluster) -> (User, Key) {
+    let user = cluster.profile().connect().unwrap().with_patience(PATIENCE);
+    let key = Key::new(user.client().project("demo").await.unwrap().id, "large");
+    (user, key)
+}
+
+/// The bytes that the client has sent and received.
+fn moved(user: &User) -> usize {
+    let meter = user.client().endpoint().meter();
+    (meter.sent() + meter.received()) as usize
+}
+
+async fn save(user: &User, key: &Key, staged: Staged) -> Content {
+    let content = staged.content;
+    let prepared = user.prepare_staged(key, staged, Condition::Always, Metadata::new()).unwrap();
+    user.submit(&prepared).await.unwrap().saved().unwrap();
+    content
+}
+
+async fn until(mut holds: impl FnMut() -> bool) {
+    while !holds() {
+        tokio::task::yield_now().await;
+    }
+}
+
+fn packs(cluster: &Cluster, server: &str) -> Vec<PathBuf> {
+    let entries = fs::read_dir(cluster.server(server).join("data/packs")).unwrap();
+    entries.map(|entry| entry.unwrap().path()).collect()
+}
+
+fn kept_bytes(cluster: &Cluster, server: &str) -> usize {
+    packs(cluster, server).iter().map(|pack| pack.metadata().unwrap().len() as usize).sum()
+}
+
+#[tokio::test]
+async fn only_new_bytes_move_and_each_member_keeps_them_once() {
+    let cluster = Cluster::start();
+    let ((user, key), file) = (connect(&cluster).await, noise(0, 24 * MIB));
+
+    // An upload that stalls half way, and is abandoned.
+    let (_never, stall) = tokio::io::duplex(1);
+    tokio::select! {
+        staged = user.stage(&key, file[..16 * MIB].chain(stall)) => panic!("{staged:?}"),
+        () = until(|| kept_bytes(&cluster, RING[0]) > 12 * MIB) => {}
+    }
+    assert_eq!(user.stat(&key, Pick::Latest, Recency::Fresh).await.unwrap().value, None);
+    let before = moved(&user);
+    save(&user, &key, user.stage(&key, &file[..]).await.unwrap()).await;
+    assert!(moved(&user) - before < 14 * MIB);
+
+    let (edited, before) = ([&file[..5 * MIB], b"one more line", &file[5 * MIB..]].concat(), moved(&user));
+    let content = save(&user, &key, user.stage(&key, &edited[..]).await.unwrap()).await;
+    assert!(moved(&user) - before < 3 * MIB);
+
+    let (copy, before) = (Key::new(key.project, "copy"), moved(&user));
+    save(&user, &copy, user.stage_copy(&key, content, &copy).await.unwrap()).await;
+    assert!(moved(&user) - before < MIB / 4);
+
+    let range = 3 * MIB + 7..9 * MIB;
+    let read = user.read(&copy, Pick::Latest, range.start as u64..range.end as u64, Recency::Fresh).await;
+    assert!(read.unwrap().bytes == edited[range]);
+    for member in RING {
+        eventually("every member has it", || kept_bytes(&cluster, member) > file.len());
+        assert!(kept_bytes(&cluster, member) < file.len() * 11 / 10);
+    }
+}
+
+#[tokio::test]
+async fn a_transfer_that_is_cut_short_leaves_nothing_under_the_final_name() {
+    let cluster = Cluster::start();
+    let ((user, key), file) = (connect(&cluster).await, noise(1, 24 * MIB));
+    let folder = tempfile::tempdir().unwrap();
+    let (source, target) = (folder.path().join("source"), folder.path().join("target"));
+
+    fs::write(&source, &file).unwrap();
+    let meddle = async {
+        until(|| moved(&user) > MIB).await;
+        fs::File::options().write(true).open(&source).unwrap().write_all_at(b"changed", 0).unwrap();
+    };
+    let (staged, ()) = tokio::join!(user.stage_file(&key, &source), meddle);
+    assert!(staged.unwrap_err().to_string().contains("it changed while it was being read"));
+    fs::remove_file(&source).unwrap();
+
+    let content = save(&user, &key, user.stage(&key, &file[..]).await.unwrap()).await;
+    let partial = || fs::read_dir(folder.path()).unwrap().next().map(|entry| entry.unwrap().path());
+    tokio::select! {
+        ended = user.download_file(&key, content, &target) => panic!("{ended:?}"),
+        () = until(|| partial().is_some_and(|path| path.metadata().unwrap().len() > 18 * MIB as u64)) => {}
+    }
+    assert!(!target.exists());
+
+    // What was left is checked, not trusted.
+    let left = fs::File::options().write(true).open(partial().unwrap()).unwrap();
+    left.write_all_at(b"damaged", 17 * MIB as u64).unwrap();
+    eventually("the first download has let go", || left.try_lock().is_ok());
+    drop(left);
+    let (user, _) = connect(&cluster).await;
+    user.download_file(&key, content, &target).await.unwrap();
+    assert!(moved(&user) < 16 * MIB);
+    assert!(fs::read(&target).unwrap() == file);
+    assert_eq!(partial(), Some(target));
+}
+
+#[test]
+fn a_piped_upload_outlives_its_entry_member_which_fills_in_later_and_mends_its_damage() {
+    let mut cluster = Cluster::start();
+    let (file, home) = (noise(2, 48 * MIB), RING[0]);
+    let mut cp = cluster.keel(&["cp", "--timeout", "100", "-", "keel://demo/piped"]);
+    let mut cp = Process(cp.stdin(Stdio::piped()).stdout(Stdio::null()).spawn().unwrap());
+    let mut pipe = cp.0.stdin.take().unwrap();
+    pipe.write_all(&file[..24 * MIB]).unwrap();
+    eventually("the upload has begun", || kept_bytes(&cluster, home) > 8 * MIB);
+    cluster.kill(&[home]);
+    pipe.write_all(&file[24 * MIB..]).unwrap();
+    drop(pipe);
+    assert!(cp.0.wait().unwrap().success());
+
+    for member in [home, RING[1]] {
+        let largest = packs(&cluster, member).into_iter().max_by_key(|pack| pack.metadata().unwrap().len());
+        let pack = fs::File::options().write(true).open(largest.unwrap()).unwrap();
+        pack.write_all_at(b"damaged", 4 * MIB as u64).unwrap();
+    }
+    let copy = cluster.folder().join("copy");
+    succeeds(cluster.keel(&["cp", "--timeout", "100", "keel://demo/piped"]).arg(&copy));
+    assert!(fs::read(copy).unwrap() == file);
+
+    // The damaged chunk stays in its pack, beside its replacement.
+    cluster.restart(home);
+    eventually("it has every chunk", || kept_bytes(&cluster, home) > file.len() + MIB / 4);
+}
