@@ -1,0 +1,60 @@
+//! Many seeds, on all cores.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::time::Duration;
+use std::{fmt, thread};
+
+use parking_lot::Mutex;
+
+use crate::{Detail, Report, Violation, storm};
+
+#[derive(Default)]
+pub struct Summary {
+    pub failures: BTreeMap<u64, Violation>,
+    /// In how many seeds each rare path was taken.
+    pub rare: BTreeMap<&'static str, u64>,
+    pub updates: usize,
+    recoveries: Vec<Duration>,
+}
+
+/// Calls `failed` as soon as a seed fails.
+pub fn batch(seeds: Range<u64>, threads: usize, failed: impl Fn(u64, &Violation) + Sync) -> Summary {
+    let (seeds, summary) = (Mutex::new(seeds), Mutex::new(Summary::default()));
+    let work = || {
+        for seed in std::iter::from_fn(|| seeds.lock().next()) {
+            let report = storm(seed, Detail::Nothing);
+            report.verdict.as_ref().inspect_err(|violation| failed(seed, violation)).ok();
+            summary.lock().add(seed, report);
+        }
+    };
+    thread::scope(|scope| (0..threads).for_each(|_| drop(scope.spawn(work))));
+    let mut summary = summary.into_inner();
+    summary.recoveries.sort_unstable();
+    summary
+}
+
+impl Summary {
+    fn add(&mut self, seed: u64, report: Report) {
+        self.failures.extend(report.verdict.err().map(|violation| (seed, violation)));
+        report.rare.into_keys().for_each(|what| *self.rare.entry(what).or_default() += 1);
+        self.updates += report.updates;
+        self.recoveries.push(report.recovery);
+    }
+}
+
+impl fmt::Display for Summary {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        writeln!(f, "seeds that took each rare path:")?;
+        self.rare.iter().try_for_each(|(what, seeds)| writeln!(f, "{seeds:9} {what}"))?;
+        let seeds = self.recoveries.len();
+        let [median, p99, most] = [50, 99, 100].map(|share| {
+            self.recoveries.get(seeds.saturating_sub(1) * share / 100).copied().unwrap_or_default()
+        });
+        writeln!(
+            f,
+            "from the healing to the next save: median {median:.1?}, p99 {p99:.1?}, longest {most:.1?}"
+        )?;
+        write!(f, "{seeds} seeds, {} updates, {} failed", self.updates, self.failures.len())
+    }
+}

@@ -1,0 +1,41 @@
+//! From the moment that a user is told "saved", every byte is synced on 2f+1 members' disks. So f liars
+//! and a lost site leave at least one good copy.
+
+use keel_proof::content::{ChunkId, split};
+use keel_proof::{Op, Outcome, ServerId};
+
+use super::{Suspects, Verdict, require};
+use crate::history::{Ask, Call, History};
+use crate::world::SimulatedDisk;
+
+/// The chunks that this call was told are saved.
+pub fn saved_chunks(history: &History, call: &Call) -> Vec<ChunkId> {
+    let original = history.original(call);
+    let (Some(Outcome::Saved(_)), Ask::Save(key, bytes, _), Some(signed)) =
+        (call.outcome(), &original.ask, &original.signed)
+    else {
+        return Vec::new();
+    };
+    let hashes = match signed.request().op {
+        Op::Save { content, .. } if content.depth == 0 => vec![content.root],
+        _ => split(bytes.clone()).1.iter().map(|chunk| chunk.hash).collect(),
+    };
+    hashes.into_iter().map(|hash| ChunkId { project: key.project, hash }).collect()
+}
+
+/// A faulty member counts as having a copy, since it is among the f that may not.
+pub fn kept<'a>(
+    chunks: &[ChunkId],
+    disks: impl Iterator<Item = (ServerId, &'a SimulatedDisk)>,
+    faults: usize,
+    suspects: &Suspects,
+) -> Verdict {
+    let faulty = |server| suspects.liars.contains(server) || suspects.damaged.contains(server);
+    let disks: Vec<_> = disks.collect();
+    let lacking =
+        disks.iter().filter(|(server, disk)| !faulty(server) && !chunks.iter().all(|id| disk.holds(id)));
+    let lacking: Vec<_> = lacking.map(|(server, _)| server).collect();
+    require(lacking.len() <= faults, "saved content is on 2f+1 disks", || {
+        format!("{lacking:?} lack some of {chunks:?}")
+    })
+}

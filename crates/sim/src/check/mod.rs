@@ -1,0 +1,85 @@
+//! One checker for each promise. They share no logic with the servers or the client.
+//!
+//! | promise | checker |
+//! |---|---|
+//! | saved means 2f+1 signatures; nothing is saved without a quorum | `witness` |
+//! | what is saved survives f faults and a site | `kept`, and the audit at the end of a storm |
+//! | one order of versions, and never a fork | `order`, `witness` |
+//! | reads never go backward; a fresh read reflects every save | `recency` |
+//! | forged data is never returned | `genuine` |
+//! | an update applies at most once, and only if its condition holds | `once` |
+//! | no honest member signs conflicting votes | `witness` |
+
+mod genuine;
+mod kept;
+mod once;
+mod order;
+mod recency;
+mod sighting;
+#[cfg(test)]
+mod tests;
+mod witness;
+
+use std::collections::BTreeSet;
+use std::fmt;
+
+use keel_proof::ServerId;
+
+pub use kept::{kept, saved_chunks};
+pub use witness::Witness;
+
+use crate::Node;
+use crate::history::History;
+
+pub type Verdict = Result<(), Violation>;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Violation {
+    pub promise: &'static str,
+    pub evidence: String,
+}
+
+/// The servers that count against f, and how far they are excused.
+#[derive(Default)]
+pub struct Suspects {
+    pub liars: BTreeSet<ServerId>,
+    /// May have lost votes without knowing.
+    pub forgetful: BTreeSet<ServerId>,
+    /// May have lost content.
+    pub damaged: BTreeSet<ServerId>,
+}
+
+pub fn history(history: &History) -> Verdict {
+    let updates = sighting::updates(history);
+    let sightings = sighting::all(history);
+    let ledger = order::one_order(&sightings)?;
+    genuine::only_what_was_written(history, &sightings, &updates)?;
+    once::at_most_once(history, &ledger, &updates)?;
+    let ceilings = recency::ceilings(history, &sightings, &ledger, &updates);
+    recency::never_backward(&sightings, &ceilings)?;
+    recency::fresh(&sightings, &ceilings)
+}
+
+pub fn require(holds: bool, promise: &'static str, evidence: impl FnOnce() -> String) -> Verdict {
+    if holds { Ok(()) } else { Err(Violation { promise, evidence: evidence() }) }
+}
+
+impl Suspects {
+    pub fn may_sign_anything(&self, server: ServerId) -> bool {
+        self.liars.contains(&server) || self.forgetful.contains(&server)
+    }
+
+    /// An accusation gets a server shunned, so a false one costs the cluster a good server.
+    pub fn check_accusation(&self, by: Node, accused: Node, why: impl fmt::Display) -> Verdict {
+        let suspect = |node| matches!(node, Node::Server(server) if self.may_sign_anything(server));
+        require(suspect(by) || suspect(accused), "the honest are not accused", || {
+            format!("{by} accuses {accused}: {why}")
+        })
+    }
+}
+
+impl fmt::Display for Violation {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}: {}", self.promise, self.evidence)
+    }
+}

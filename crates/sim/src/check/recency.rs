@@ -1,0 +1,95 @@
+//! Reads never go backward, and a fresh read reflects every saved update.
+//!
+//! Most answers put a ceiling on a file's versions: "this is the latest", "there is no version 7", or a
+//! listing without the file. No ceiling may be below what was seen before the question was asked: by the
+//! same user for a plain read, and by anyone for a fresh read or an update.
+
+use std::collections::BTreeSet;
+
+use keel_client::core::Recency;
+use keel_proof::{Found, Key, VersionNumber};
+
+use super::order::Ledger;
+use super::sighting::{Sighting, Updates, listed};
+use super::{Verdict, require};
+use crate::history::{Ask, Call, History, Told};
+
+pub struct Ceiling<'a> {
+    /// For a retry, the first try: that is when the outcome may have been fixed.
+    call: &'a Call,
+    key: Key,
+    number: VersionNumber,
+}
+
+pub fn ceilings<'a>(
+    history: &'a History,
+    sightings: &[Sighting<'a>],
+    ledger: &Ledger,
+    updates: &Updates,
+) -> Vec<Ceiling<'a>> {
+    let latest = sightings.iter().filter(|sighting| sighting.latest);
+    let mut ceilings: Vec<_> = latest
+        .map(|seen| Ceiling { call: history.original(seen.call), key: seen.key.clone(), number: seen.number })
+        .collect();
+    let files: BTreeSet<&Key> = ledger.keys().map(|(key, _)| key).collect();
+    for call in &history.calls {
+        let Some((ended, Ok(Told::Found(found, _)))) = &call.ended else { continue };
+        match (&call.ask, &found.value) {
+            (Ask::Read { key, version: Some(asked), .. }, Found::Version(None)) if asked.0 > 0 => {
+                ceilings.push(Ceiling { call, key: key.clone(), number: VersionNumber(asked.0 - 1) });
+            }
+            (Ask::List(project, _), Found::Page { next: None, .. }) => {
+                let omitted =
+                    |key: &&&Key| key.project == *project && listed(found).all(|(path, _)| path != key.path);
+                for &key in files.iter().filter(omitted) {
+                    // It is absent, so its latest version is a delete, or one that nobody has seen.
+                    let may_be_a_delete = |number: &VersionNumber| {
+                        let update = ledger.get(&(key.clone(), *number)).map(|request| updates[request]);
+                        update.is_none_or(|update| {
+                            matches!(update.ask, Ask::Delete(..)) && update.began < *ended
+                        })
+                    };
+                    let known = ledger.keys().filter(|(of, _)| of == key).map(|(_, number)| number.0).max();
+                    let unseen_delete = updates.iter().any(|(request, update)| {
+                        matches!(&update.ask, Ask::Delete(of, _) if of == key)
+                            && update.outcome().is_none()
+                            && !ledger.values().any(|applied| applied == request)
+                    });
+                    let numbers = (0..=known.unwrap_or(0) + u64::from(unseen_delete)).map(VersionNumber);
+                    let number = numbers.rev().find(may_be_a_delete).unwrap_or_default();
+                    ceilings.push(Ceiling { call, key: key.clone(), number });
+                }
+            }
+            _ => {}
+        }
+    }
+    ceilings
+}
+
+pub fn never_backward(sightings: &[Sighting], ceilings: &[Ceiling]) -> Verdict {
+    ceilings.iter().try_for_each(|ceiling| {
+        let own = sightings.iter().filter(|sighting| sighting.call.user == ceiling.call.user);
+        ceiling.check("never backward", own)
+    })
+}
+
+pub fn fresh(sightings: &[Sighting], ceilings: &[Ceiling]) -> Verdict {
+    let mut fresh =
+        ceilings.iter().filter(|ceiling| !matches!(ceiling.call.ask.recency(), Some(Recency::Within(_))));
+    fresh.try_for_each(|ceiling| ceiling.check("fresh reads and updates see every save", sightings.iter()))
+}
+
+impl Ceiling<'_> {
+    fn check<'a>(&self, promise: &'static str, sightings: impl Iterator<Item = &'a Sighting<'a>>) -> Verdict {
+        let Call { user, ask, began, .. } = self.call;
+        let mut earlier = sightings.filter(|seen| seen.number > self.number && seen.ended < *began);
+        earlier.try_for_each(|seen| {
+            require(seen.key != self.key, promise, || {
+                format!(
+                    "{seen}; at {:.4?} u{user} asked {ask:?}, and was shown at most {}",
+                    began.at, self.number
+                )
+            })
+        })
+    }
+}

@@ -1,0 +1,146 @@
+//! Watches the wire, and so knows what every member really signed.
+//!
+//! - An honest member never signs two votes for one position, never votes in a view that it has left,
+//!   and never reports a lock below a commit vote of its own. Not across restarts either.
+//! - No two servers make different heads final at one height.
+//! - Whatever a user is told rests on commit votes that 2f+1 members really cast.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use keel_proof::{
+    Ballot, Certificate, Claim, Directory, Epoch, Hash, Head, Height, Lineage, Phase, Position,
+};
+use keel_proof::{RingId, ServerId, Verifier, View};
+use keel_wire::Message;
+use keel_wire::reply::Reply;
+use keel_wire::ring::{ToMember, ToRing};
+
+use super::{Suspects, Verdict, require};
+use crate::history::{Call, Told};
+
+const CONSISTENT: &str = "no conflicting votes";
+
+pub struct Witness {
+    seats: BTreeMap<(ServerId, RingId, Epoch), Signed>,
+    last_votes: BTreeMap<(ServerId, RingId), Duration>,
+    finals: BTreeMap<(RingId, Height), Head>,
+    /// The longest that any server has.
+    lineages: BTreeMap<RingId, Lineage>,
+}
+
+/// All that one member signed in one epoch.
+#[derive(Default)]
+struct Signed {
+    votes: BTreeMap<(Phase, Position), Hash>,
+    entered: View,
+}
+
+impl Witness {
+    pub fn new(directory: &Directory) -> Self {
+        let lineages =
+            directory.rings.keys().filter_map(|ring| Some((*ring, directory.lineage(*ring)?))).collect();
+        Self { seats: BTreeMap::new(), last_votes: BTreeMap::new(), finals: BTreeMap::new(), lineages }
+    }
+
+    pub fn last_vote(&self, server: ServerId, ring: RingId) -> Option<Duration> {
+        self.last_votes.get(&(server, ring)).copied()
+    }
+
+    pub fn sent(
+        &mut self,
+        now: Duration,
+        server: ServerId,
+        message: &Message,
+        suspects: &Suspects,
+    ) -> Verdict {
+        let (ring, epoch, claim) = match message {
+            Message::Ring(ToRing::Member { ring, epoch, message: ToMember::Vote(vote) }) => {
+                self.last_votes.insert((server, *ring), now);
+                (*ring, *epoch, Claim::Vote(vote.phase, vote.ballot))
+            }
+            Message::Ring(ToRing::Member { ring, epoch, message: ToMember::ViewChange { signed, .. } }) => {
+                (*ring, *epoch, Claim::ViewChange { view: signed.view, lock: signed.lock })
+            }
+            Message::Reply(_, Reply::Vote { view, head, .. }) => {
+                (head.ring, head.epoch, Claim::Vote(Phase::Commit, head.ballot(*view)))
+            }
+            _ => return Ok(()),
+        };
+        let consistent = self.seats.entry((server, ring, epoch)).or_default().add(claim);
+        require(consistent || suspects.may_sign_anything(server), CONSISTENT, || {
+            format!("at {now:.4?} s{server} signed {claim:?} in ring {ring}, epoch {epoch}")
+        })
+    }
+
+    pub fn finalized<'a>(
+        &mut self,
+        server: ServerId,
+        lineage: &Lineage,
+        mut heads: impl Iterator<Item = &'a Head>,
+    ) -> Verdict {
+        let committee = lineage.committee();
+        if self.lineages.get(&committee.ring).is_none_or(|known| known.committee().epoch < committee.epoch) {
+            self.lineages.insert(committee.ring, lineage.clone());
+        }
+        heads.try_for_each(|head| self.check_final(head, || format!("s{server}")))
+    }
+
+    fn check_final(&mut self, head: &Head, who: impl Fn() -> String) -> Verdict {
+        let first = self.finals.entry((head.ring, head.height)).or_insert_with(|| head.clone());
+        require(first == head, "never a fork", || {
+            format!("{} has another head {} in ring {}", who(), head.height, head.ring)
+        })
+    }
+
+    pub fn check_certificate(&mut self, call: &Call, verifier: &Verifier, suspects: &Suspects) -> Verdict {
+        let certificate: &Certificate = match call.told() {
+            Some(Told::Outcome(told)) => &told.certificate,
+            Some(Told::Found(told, _)) => &told.certificate,
+            None => return Ok(()),
+        };
+        let (head, ballot) = (&certificate.head, certificate.ballot());
+        self.check_final(head, || format!("u{}", call.user))?;
+        // A user may hear of an epoch before any server tells its other parts.
+        let Some(committee) = self.lineages[&head.ring].committee_at(head.epoch) else { return Ok(()) };
+        let statement = committee.statement(Claim::Vote(Phase::Commit, ballot));
+        let mut signers = BTreeSet::<&ServerId>::new();
+        for (server, seal) in &certificate.votes {
+            let cast =
+                self.seats.get(&(*server, head.ring, head.epoch)).is_some_and(|it| it.committed(ballot));
+            let sealed =
+                committee.member(*server).and_then(|member| verifier.seal(&member.voting, &statement, seal));
+            signers
+                .extend((sealed.is_ok() && (cast || suspects.may_sign_anything(*server))).then_some(server));
+        }
+        require(3 * signers.len() > 2 * committee.members.len(), "2f+1 signatures", || {
+            format!("u{} believed {ballot:?} on the word of {signers:?}", call.user)
+        })
+    }
+}
+
+impl Signed {
+    /// Returns whether it is consistent with the rest.
+    fn add(&mut self, claim: Claim) -> bool {
+        match claim {
+            Claim::Vote(phase, Ballot { position, head }) => match self.votes.insert((phase, position), head)
+            {
+                Some(earlier) => earlier == head,
+                None => position.view >= self.entered,
+            },
+            Claim::ViewChange { view, lock } => {
+                self.entered = self.entered.max(view);
+                let earlier_views = (Phase::Commit, Position::default())
+                    ..(Phase::Commit, Position { view, height: Height(0) });
+                let committed =
+                    self.votes.range(earlier_views).next_back().map(|((_, position), _)| *position);
+                lock.map(|lock| lock.position) >= committed
+            }
+            _ => true,
+        }
+    }
+
+    fn committed(&self, ballot: Ballot) -> bool {
+        self.votes.get(&(Phase::Commit, ballot.position)) == Some(&ballot.head)
+    }
+}

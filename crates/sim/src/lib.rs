@@ -1,0 +1,35 @@
+//! A seeded, deterministic simulator of the code that ships.
+//!
+//! It runs the real ring, tree and depot, the client's core, and the vote log's recovery, with real
+//! signatures. Time, the network and the disk are simulated, so a seed replays exactly.
+//!
+//! - `world` is a cluster, and all that can be done to it. Scenario tests script a [`Sim`].
+//! - `check` has a checker for each promise.
+//! - `storm` draws a cluster, a load and faults from a seed.
+//!
+//! ```
+//! use keel_proof::{Condition, Outcome, RingId, VersionNumber};
+//! use keel_sim::{Ask, Detail, Shape, Sim};
+//!
+//! let mut sim = Sim::new(1, Shape::tolerating(1), Detail::Nothing);
+//! sim.cut_power(sim.leader(RingId(1)));
+//! let save = Ask::Save(sim.file("notes"), b"hello".to_vec().into(), Condition::Absent);
+//! assert_eq!(sim.call(0, save).outcome(), Some(Outcome::Saved(VersionNumber(1))));
+//! assert_eq!(sim.check(), Ok(()));
+//! ```
+
+mod batch;
+mod check;
+mod dice;
+mod history;
+mod shape;
+mod storm;
+mod world;
+
+pub use batch::{Summary, batch};
+pub use check::{Verdict, Violation};
+pub use dice::Dice;
+pub use history::{Ask, Call, CallId, History, Moment, Told};
+pub use shape::{DAWN, Shape, key};
+pub use storm::{Report, storm};
+pub use world::{Backup, Damage, Detail, Node, Sim, Weather};

@@ -1,0 +1,103 @@
+//! What a simulated cluster is made of.
+//!
+//! Site `n` has the primary `ServerId(n)` and the user `n`. Every primary sits in every ring, and ring `r`
+//! has its home at site `r`: so the catalog is led by server 0, and the first project by server 1.
+
+use std::time::Duration;
+
+use keel_proof::{Administrators, Founding, Hash, Member, RingId, RingPlan, Role, SecretKey, Server};
+use keel_proof::{ServerId, Site, SiteId, Time};
+
+use crate::Dice;
+
+/// The wall clock when a run begins.
+pub const DAWN: Time = Time(1_800_000_000_000_000);
+
+#[derive(Clone, Debug)]
+pub struct Shape {
+    /// f. There are 3f+1 sites.
+    pub faults: usize,
+    /// One ring for each, besides the catalog.
+    pub projects: usize,
+    /// The site of each secondary. They are numbered after the primaries.
+    pub secondaries: Vec<SiteId>,
+    /// Primaries that run twice, in step, until they are split.
+    pub twins: Vec<ServerId>,
+    pub sign_time: Duration,
+    pub sync_time: Duration,
+}
+
+impl Shape {
+    /// One project, two secondaries at site 0, and fast signers and disks.
+    pub fn tolerating(faults: usize) -> Self {
+        Self {
+            faults,
+            projects: 1,
+            secondaries: vec![SiteId(0); 2],
+            twins: Vec::new(),
+            sign_time: Duration::ZERO,
+            sync_time: Duration::from_millis(1),
+        }
+    }
+
+    pub fn sites(&self) -> usize {
+        3 * self.faults + 1
+    }
+
+    pub fn primaries(&self) -> Vec<ServerId> {
+        (0..self.sites() as u32).map(ServerId).collect()
+    }
+
+    pub fn servers(&self) -> Vec<ServerId> {
+        (0..(self.sites() + self.secondaries.len()) as u32).map(ServerId).collect()
+    }
+
+    pub fn rings(&self) -> Vec<RingId> {
+        (0..=self.projects as u64).map(RingId).collect()
+    }
+
+    /// Round trips are drawn from 30 to 150 ms.
+    pub(crate) fn found(&self, dice: &mut Dice) -> Founding {
+        let sites = self.sites() as u16;
+        let site = |id: u16| Site {
+            id: SiteId(id),
+            name: format!("site{id}"),
+            round_trips_ms: (0..id).map(|other| (SiteId(other), dice.within(30..151) as u16)).collect(),
+        };
+        let servers: Vec<_> = self.servers().into_iter().map(|id| self.server(id)).collect();
+        let member = |Server { id, site, identity, .. }: &Server| Member {
+            server: *id,
+            site: *site,
+            identity: *identity,
+            voting: key("voting", id.0).public(),
+        };
+        let plan = |ring: RingId| RingPlan {
+            ring,
+            members: (0..self.sites())
+                .map(|nth| member(&servers[(ring.0 as usize + nth) % self.sites()]))
+                .collect(),
+        };
+        Founding {
+            name: "simulated".into(),
+            time: DAWN,
+            administrators: Administrators { keys: [key("administrator", 0).public()].into(), threshold: 1 },
+            sites: (0..sites).map(site).collect(),
+            rings: self.rings().into_iter().map(plan).collect(),
+            servers,
+        }
+    }
+
+    fn server(&self, id: ServerId) -> Server {
+        let (role, site) = match (id.0 as usize).checked_sub(self.sites()) {
+            None => (Role::Primary, SiteId(id.0 as u16)),
+            Some(nth) => (Role::Secondary, self.secondaries[nth]),
+        };
+        let identity = key("identity", id.0).public();
+        Server { id, name: format!("server{id}"), site, role, address: String::new(), identity }
+    }
+}
+
+/// The first key of its kind: `identity`, `voting`, `administrator`, `user` or `link`.
+pub fn key(kind: &str, number: u32) -> SecretKey {
+    SecretKey::from_seed(Hash::of(kind, &number).0)
+}

@@ -1,0 +1,92 @@
+//! What a healed cluster owes its users, though the liars are still in it.
+
+use std::time::Duration;
+
+use keel_client::core::Recency;
+use keel_proof::{Condition, Key, Outcome};
+
+use crate::Sim;
+use crate::check::{Verdict, Violation, require};
+use crate::history::{Ask, CallId};
+
+/// Allows for f liars to lead in turn, each with a timeout that the storm has stretched.
+const RECOVERY: Duration = Duration::from_secs(15);
+
+/// Includes a copy of the state and a new voting key.
+const REJOINING: Duration = Duration::from_secs(20);
+
+const ROUNDS: u32 = 6;
+
+/// The slowest network needs 300 ms for a save, and a leader may add its slack to that.
+const ROUND: Duration = Duration::from_millis(600);
+
+/// Every ring saves again soon. Returns how soon.
+pub fn recover(sim: &mut Sim) -> Result<Duration, Violation> {
+    sim.tell_of(format_args!("the storm is over"));
+    let healed = sim.now();
+    let probes = probe(sim, 0);
+    let saved = sim.run_until(RECOVERY, |sim| all_saved(sim, &probes));
+    require(saved, "saves resume", || format!("not within {RECOVERY:?} of the healing at {healed:.4?}"))?;
+    Ok(sim.now() - healed)
+}
+
+/// Users in turn save at a rate, and every honest member comes back to vote.
+pub fn keep_up(sim: &mut Sim) -> Verdict {
+    let began = sim.now();
+    let round = ROUND + (sim.shape.sign_time + sim.shape.sync_time) * 4;
+    // Each liar may get to lead, and be deposed, once more.
+    let allowed = round * ROUNDS + round * 4 * sim.shape.faults as u32;
+    for user in (0..sim.auditor()).cycle().take(ROUNDS as usize) {
+        let probes = probe(sim, user);
+        let saved = sim.run_until((began + allowed).saturating_sub(sim.now()), |sim| all_saved(sim, &probes));
+        require(saved, "saves keep a rate", || format!("{ROUNDS} from {began:.4?} took over {allowed:?}"))?;
+    }
+    for server in sim.shape.primaries() {
+        let left = (began + REJOINING).saturating_sub(sim.now());
+        let votes = sim.is_liar(server) || sim.run_until(left, |sim| sim.has_voted_since(server, began));
+        require(votes, "honest members vote again", || format!("s{server} has not since {began:.4?}"))?;
+    }
+    Ok(())
+}
+
+/// Half the time after a power cut everywhere, a new user reads back every version that was saved. The
+/// checkers of the history then judge what it got.
+pub fn audit(sim: &mut Sim) -> Verdict {
+    if sim.dice.percent(50) {
+        sim.shape.servers().into_iter().for_each(|server| sim.cut_power(server));
+        sim.shape.servers().into_iter().for_each(|server| sim.start(server));
+    }
+    let lists = sim.projects.iter().map(|project| Ask::List(*project, Recency::Fresh)).collect();
+    read_all(sim, lists)?;
+
+    let (recency, mut reads, mut files) = (Recency::Within(Duration::MAX), Vec::new(), Vec::new());
+    for call in &sim.history.calls {
+        if let (Ask::Save(key, ..) | Ask::Delete(key, _), Some(Outcome::Saved(number))) =
+            (&call.ask, call.outcome())
+        {
+            reads.push(Ask::Read { key: key.clone(), version: Some(number), range: 0..u64::MAX, recency });
+            files.extend((!files.contains(key)).then(|| key.clone()));
+        }
+    }
+    reads.extend(files.into_iter().map(|key| Ask::History(key, recency)));
+    read_all(sim, reads)
+}
+
+fn read_all(sim: &mut Sim, reads: Vec<Ask>) -> Verdict {
+    let calls: Vec<_> = reads.into_iter().map(|read| sim.ask(sim.auditor(), read)).collect();
+    calls.into_iter().try_for_each(|id| {
+        let call = sim.wait(id);
+        require(call.told().is_some(), "what is saved can be read", || format!("#{}: {call:?}", id.0))
+    })
+}
+
+/// One save in each project.
+fn probe(sim: &mut Sim, user: usize) -> Vec<CallId> {
+    let save = |project| Ask::Save(Key::new(project, "probe"), sim.dice.bytes(16).into(), Condition::Always);
+    let saves: Vec<_> = sim.projects.clone().into_iter().map(save).collect();
+    saves.into_iter().map(|save| sim.ask(user, save)).collect()
+}
+
+fn all_saved(sim: &Sim, calls: &[CallId]) -> bool {
+    calls.iter().all(|id| matches!(sim.history.call(*id).outcome(), Some(Outcome::Saved(_))))
+}

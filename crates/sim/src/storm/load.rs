@@ -1,0 +1,104 @@
+//! What users do during a storm. There are few files, so that they get in each other's way.
+
+use std::time::Duration;
+
+use keel_client::core::Recency;
+use keel_proof::content::CHUNK_BYTES;
+use keel_proof::limits::INLINE_BYTES;
+use keel_proof::{Blob, Condition, Key, Outcome, VersionNumber};
+
+use crate::history::{Ask, CallId};
+use crate::{Dice, Sim};
+
+pub struct Load {
+    pub updates: usize,
+    files: Vec<Key>,
+    /// The first call of each update.
+    signed: Vec<CallId>,
+    /// How many more files may be too large to ride in a batch, and how many of those have many chunks.
+    large: u64,
+    huge: u64,
+    dice: Dice,
+}
+
+impl Load {
+    pub fn new(sim: &Sim, mut dice: Dice) -> Self {
+        let file = |nth: usize| Key::new(sim.projects[nth % sim.projects.len()], format!("file{nth}"));
+        let files = (0..dice.pick(&[2, 6, 24])).map(file).collect();
+        let (large, huge) = (dice.pick(&[0, 2, 6]), dice.pick(&[0, 0, 0, 1]));
+        Self { updates: 0, files, signed: Vec::new(), large, huge, dice }
+    }
+
+    /// A few calls at once by one user, and a read by another.
+    pub fn burst(&mut self, sim: &mut Sim) {
+        let user = self.dice.below(sim.auditor());
+        for _ in 0..self.dice.within(1..10) {
+            let update = self.update(sim);
+            self.signed.push(sim.ask(user, update));
+            self.updates += 1;
+        }
+        for reader in [user, user, self.dice.below(sim.auditor())] {
+            let read = self.read(sim);
+            sim.ask(reader, read);
+        }
+        let earlier = self.dice.pick(&self.signed);
+        let again = if self.dice.percent(85) { Ask::Retry(earlier) } else { Ask::Recall(earlier) };
+        sim.ask(sim.history.call(earlier).user, again);
+    }
+
+    fn update(&mut self, sim: &Sim) -> Ask {
+        let key = self.dice.pick(&self.files);
+        let condition = match self.dice.below(10) {
+            0 => Condition::Absent,
+            1..4 => Condition::Version(self.likely_version(sim, &key)),
+            _ => Condition::Always,
+        };
+        if self.dice.percent(10) {
+            Ask::Delete(key, condition)
+        } else {
+            Ask::Save(key, self.content(), condition)
+        }
+    }
+
+    fn content(&mut self) -> Blob {
+        let size = if self.large > 0 && self.dice.percent(4) {
+            self.large -= 1;
+            let least = if std::mem::take(&mut self.huge) > 0 { CHUNK_BYTES } else { INLINE_BYTES };
+            least + self.dice.within(1..20_000)
+        } else {
+            // The shortest often repeat, so versions share chunks.
+            let most = self.dice.pick(&[2, 100, 100, 2000]);
+            self.dice.within(0..most)
+        };
+        self.dice.bytes(size as usize).into()
+    }
+
+    fn read(&mut self, sim: &Sim) -> Ask {
+        let key = self.dice.pick(&self.files);
+        let recency = match self.dice.below(10) {
+            0..3 => Recency::Fresh,
+            3..6 => Recency::Within(Duration::MAX),
+            _ => Recency::Within(Duration::from_secs(5)),
+        };
+        match self.dice.below(10) {
+            0 => Ask::List(key.project, recency),
+            1 => Ask::History(key, recency),
+            2..5 => {
+                let likely = self.likely_version(sim, &key);
+                let version = Some(VersionNumber(1 + self.dice.within(0..likely.0 + 1)));
+                let start = self.dice.within(0..50);
+                Ask::Read { key, version, range: start..start + self.dice.within(0..100_000), recency }
+            }
+            _ => Ask::read(key, recency),
+        }
+    }
+
+    /// Near the last that anyone was told of.
+    fn likely_version(&mut self, sim: &Sim, key: &Key) -> VersionNumber {
+        let known = sim.history.calls.iter().rev().find_map(|call| match (&call.ask, call.outcome()?) {
+            (Ask::Save(of, ..), Outcome::Saved(number)) if of == key => Some(number.0),
+            _ => None,
+        });
+        VersionNumber(known.unwrap_or(0) + self.dice.pick(&[0, 0, 1, 2]))
+    }
+}

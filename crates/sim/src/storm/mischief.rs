@@ -1,0 +1,287 @@
+//! The faults of a storm.
+//!
+//! Any number of servers may be stopped, paused, cut off or given a wrong clock, and secondaries may do
+//! anything. At most f primaries lie or have a bad disk. A wiped one stops counting once it votes again
+//! and has its content back; any other counts for good.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use keel_adversary::Attack;
+use keel_proof::ServerId;
+use keel_wire::ring::{ToMember, ToRing};
+use keel_wire::{Lane, Message};
+
+use crate::{Backup, Damage, Dice, Node, Sim, Weather};
+
+/// The ring makes a server wait twice as long for each new key, so more would outlast the run.
+const LOST_LOGS: u32 = 2;
+
+pub struct Mischief {
+    pub done: usize,
+    /// Each seed leaves out some kinds, so that the others have room to combine.
+    kinds: Vec<Kind>,
+    /// The primaries that count against f, and when each was wiped if that is all.
+    faulty: BTreeMap<ServerId, Option<Duration>>,
+    lost_logs: BTreeMap<ServerId, u32>,
+    backups: BTreeMap<ServerId, Backup>,
+    undos: Vec<(Duration, Undo)>,
+    dice: Dice,
+}
+
+#[derive(Clone, Copy)]
+enum Kind {
+    Weather,
+    Partition,
+    Selective,
+    Crash,
+    Blackout,
+    Pause,
+    Clock,
+    Redial,
+    Wipe,
+    RollBack,
+    Damage,
+    Attack,
+    Twins,
+}
+
+#[derive(Clone, Copy)]
+enum Undo {
+    Weather,
+    Reconnect,
+    Start(ServerId),
+    Resume(ServerId),
+    Clock(ServerId),
+}
+
+impl Mischief {
+    pub fn new(sim: &Sim, mut dice: Dice) -> Self {
+        use Kind::*;
+        let all = [
+            Weather, Partition, Selective, Crash, Blackout, Pause, Clock, Redial, Wipe, RollBack, Damage,
+            Attack,
+        ];
+        let mut kinds = dice.some(45, all.into_iter().chain([Attack, RollBack, Selective]));
+        kinds.push(if sim.shape.twins.is_empty() { dice.pick(&[Crash, Partition]) } else { Twins });
+        let faulty = sim.shape.twins.iter().map(|twin| (*twin, None)).collect();
+        let (lost_logs, backups, undos) = Default::default();
+        Self { done: 0, kinds, faulty, lost_logs, backups, undos, dice }
+    }
+
+    /// Starts one fault, which mostly lasts a moment and sometimes all of `longest`.
+    pub fn strike(&mut self, sim: &mut Sim, longest: Duration) {
+        let most = self.dice.pick(&[longest / 50, longest / 10, longest / 4, longest / 4, longest]);
+        let until = sim.now() + self.dice.up_to(most);
+        let victim = self.victim(sim);
+        let undos = match self.dice.pick(&self.kinds) {
+            Kind::Weather => self.spoil_weather(sim),
+            Kind::Partition => self.partition(sim, victim),
+            Kind::Selective => self.lose_one_kind(sim),
+            Kind::Crash => vec![self.crash(sim, victim)],
+            Kind::Blackout => {
+                let chance = self.dice.pick(&[50, 100]);
+                let victims = self.dice.some(chance, sim.shape.servers());
+                victims.into_iter().map(|server| self.crash(sim, server)).collect()
+            }
+            Kind::Pause => {
+                sim.pause(victim);
+                vec![Undo::Resume(victim)]
+            }
+            Kind::Clock => {
+                let most = self.dice.pick(&[300, 1400, 2900, 6000]);
+                sim.set_clock(victim, self.dice.within(0..2 * most) as i64 - most as i64);
+                vec![Undo::Clock(victim)]
+            }
+            Kind::Redial => {
+                sim.redial(self.dice.below(sim.auditor()));
+                Vec::new()
+            }
+            kind @ (Kind::Wipe | Kind::RollBack | Kind::Damage) => {
+                let victim = self.affordable(sim, victim);
+                self.spoil_disk(sim, victim, kind).into_iter().collect()
+            }
+            Kind::Attack => self.attack(sim, victim),
+            Kind::Twins => {
+                let audience = self.dice.some(50, sim.nodes());
+                sim.shape.twins.clone().into_iter().for_each(|twin| sim.split_twins(twin, &audience));
+                self.partition_along(sim, &audience)
+            }
+        };
+        self.done += 1;
+        let undos: Vec<_> = undos.into_iter().map(|undo| (until + self.dice.millis(0..200), undo)).collect();
+        self.undos.extend(undos);
+    }
+
+    pub fn next_undo(&self) -> Option<Duration> {
+        self.undos.iter().map(|(at, _)| *at).min()
+    }
+
+    pub fn undo_due(&mut self, sim: &mut Sim) {
+        let now = sim.now();
+        self.undos.extract_if(.., |(at, _)| *at <= now).for_each(|(_, undo)| undo.apply(sim));
+    }
+
+    /// Undoes all but the attacks.
+    pub fn end(self, sim: &mut Sim) {
+        self.undos.into_iter().for_each(|(_, undo)| undo.apply(sim));
+    }
+
+    /// Often a leader.
+    fn victim(&mut self, sim: &Sim) -> ServerId {
+        match self.dice.percent(40) {
+            true => sim.leader(self.dice.pick(&sim.shape.rings()[1..])),
+            false => self.dice.pick(&sim.shape.servers()),
+        }
+    }
+
+    /// `wanted` if f allows it to be faulty, or else a primary that is faulty already.
+    fn affordable(&mut self, sim: &mut Sim, wanted: ServerId) -> ServerId {
+        let whole = |server: &ServerId, wiped: &mut Option<Duration>| {
+            wiped.is_some_and(|at| sim.has_voted_since(*server, at) && sim.holds_all(*server))
+        };
+        let healed: Vec<_> = self.faulty.extract_if(.., whole).collect();
+        healed.into_iter().for_each(|(server, _)| sim.trust_disk_again(server));
+        if !sim.shape.primaries().contains(&wanted) || self.faulty.contains_key(&wanted) {
+            return wanted;
+        }
+        if self.faulty.len() < sim.shape.faults {
+            self.faulty.insert(wanted, Some(sim.now()));
+            return wanted;
+        }
+        self.dice.pick(&self.faulty.keys().copied().collect::<Vec<_>>())
+    }
+
+    fn crash(&mut self, sim: &mut Sim, server: ServerId) -> Undo {
+        if self.dice.percent(60) {
+            sim.cut_power(server)
+        } else {
+            sim.kill(server)
+        }
+        Undo::Start(server)
+    }
+
+    fn spoil_weather(&mut self, sim: &mut Sim) -> Vec<Undo> {
+        sim.set_weather(Weather {
+            loss_percent: self.dice.pick(&[0, 1, 5, 25]),
+            duplicate_percent: self.dice.pick(&[0, 5, 30]),
+            jitter: Duration::from_millis(self.dice.pick(&[0, 10, 60, 400])),
+            straggler_percent: self.dice.pick(&[0, 1, 10]),
+        });
+        vec![Undo::Weather]
+    }
+
+    fn partition(&mut self, sim: &mut Sim, victim: ServerId) -> Vec<Undo> {
+        let chance = self.dice.pick(&[0, 20, 50]);
+        let (side, others): (Vec<_>, Vec<_>) = sim
+            .nodes()
+            .into_iter()
+            .partition(|node| *node == Node::Server(victim) || self.dice.percent(chance));
+        let others = if self.dice.percent(30) { self.dice.some(50, others) } else { others };
+        let way = self.dice.below(4);
+        if way != 0 {
+            sim.cut(&side, &others);
+        }
+        if way != 1 {
+            sim.cut(&others, &side);
+        }
+        vec![Undo::Reconnect]
+    }
+
+    /// Half the time, keeps the twins' two audiences from comparing notes.
+    fn partition_along(&mut self, sim: &mut Sim, audience: &[Node]) -> Vec<Undo> {
+        if self.dice.percent(50) {
+            return Vec::new();
+        }
+        let honest =
+            sim.nodes().into_iter().filter(|node| !matches!(node, Node::Server(id) if sim.is_liar(*id)));
+        let (side, others): (Vec<_>, Vec<_>) = honest.partition(|node| audience.contains(node));
+        sim.cut(&side, &others);
+        sim.cut(&others, &side);
+        vec![Undo::Reconnect]
+    }
+
+    /// Stops agreement at one of its steps for some members, which chance alone rarely does.
+    fn lose_one_kind(&mut self, sim: &mut Sim) -> Vec<Undo> {
+        type Class = (&'static str, fn(&ToMember) -> bool);
+        const CLASSES: [Class; 5] = [
+            ("proposals", |it| matches!(it, ToMember::Propose { .. })),
+            ("prepares", |it| matches!(it, ToMember::Vote(vote) if vote.phase == keel_proof::Phase::Prepare)),
+            ("commits", |it| matches!(it, ToMember::Vote(vote) if vote.phase == keel_proof::Phase::Commit)),
+            ("new views", |it| matches!(it, ToMember::NewView(_) | ToMember::ViewChange { .. })),
+            ("standings", |it| matches!(it, ToMember::Standing(_))),
+        ];
+        let (name, in_class) = self.dice.pick(&CLASSES);
+        let (chance, bulk) = (self.dice.pick(&[40, 75, 100]), self.dice.percent(30));
+        let deaf = self.dice.some(chance, sim.shape.servers().into_iter().map(Node::Server));
+        sim.tell_of(format_args!("{deaf:?} get no {name}{}", if bulk { " and no bulk" } else { "" }));
+        sim.lose(move |_, to, message| {
+            let in_class =
+                matches!(message, Message::Ring(ToRing::Member { message, .. }) if in_class(message));
+            deaf.contains(&to) && (in_class || bulk && message.lane() == Lane::Bulk)
+        });
+        vec![Undo::Reconnect]
+    }
+
+    fn spoil_disk(&mut self, sim: &mut Sim, victim: ServerId, kind: Kind) -> Option<Undo> {
+        let lost_logs = self.lost_logs.entry(victim).or_default();
+        let wiped = matches!(kind, Kind::Wipe).then(|| sim.now());
+        self.faulty.entry(victim).and_modify(|since| *since = since.and(wiped));
+        match (kind, self.backups.get(&victim)) {
+            (Kind::RollBack, None) => {
+                self.backups.insert(victim, sim.back_up(victim));
+                return None;
+            }
+            (Kind::Wipe, _) if *lost_logs < LOST_LOGS => sim.wipe(victim),
+            (Kind::RollBack, Some(backup)) if *lost_logs < LOST_LOGS => sim.roll_back(backup),
+            _ if *lost_logs < LOST_LOGS && self.dice.percent(25) => sim.damage(victim, Damage::Log),
+            _ => {
+                sim.damage(victim, self.dice.pick(&[Damage::Chunks, Damage::Nodes, Damage::Index]));
+                self.faulty.entry(victim).and_modify(|since| *since = None);
+                return Some(Undo::Start(victim));
+            }
+        }
+        *lost_logs += 1;
+        Some(Undo::Start(victim))
+    }
+
+    fn attack(&mut self, sim: &mut Sim, first: ServerId) -> Vec<Undo> {
+        let delay = self.dice.millis(20..800);
+        let attack = self.dice.pick(&[
+            Attack::Silent,
+            Attack::Lie,
+            Attack::Lie,
+            Attack::Equivocate,
+            Attack::Equivocate,
+            Attack::ReplayOld,
+            Attack::SlowLeader { delay: None },
+            Attack::SlowLeader { delay: Some(delay) },
+            Attack::Censor,
+            Attack::Starve,
+            Attack::FalseBusy,
+            Attack::SlowFeed { delay },
+            Attack::Mutate,
+            Attack::Mutate,
+        ]);
+        let mut gang = Vec::new();
+        for wanted in [first].into_iter().chain(self.dice.some(30, sim.shape.servers())) {
+            let server = self.affordable(sim, wanted);
+            self.faulty.entry(server).and_modify(|since| *since = None);
+            gang.extend((!gang.contains(&server)).then_some(server));
+        }
+        sim.attack(&gang, attack);
+        Vec::new()
+    }
+}
+
+impl Undo {
+    fn apply(self, sim: &mut Sim) {
+        match self {
+            Self::Weather => sim.set_weather(Weather::default()),
+            Self::Reconnect => sim.reconnect(),
+            Self::Start(server) => sim.start(server),
+            Self::Resume(server) => sim.resume(server),
+            Self::Clock(server) => sim.set_clock(server, 0),
+        }
+    }
+}

@@ -1,0 +1,111 @@
+//! One seed's run: found a cluster, load it through a storm of faults, heal it with the liars left in,
+//! demand progress, cut all power, and read everything back.
+
+mod calm;
+mod load;
+mod mischief;
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::panic::{self, AssertUnwindSafe};
+use std::sync::Once;
+use std::time::Duration;
+
+use keel_proof::SiteId;
+
+use crate::check::{Verdict, Violation};
+use crate::{Detail, Dice, Shape, Sim};
+use load::Load;
+use mischief::Mischief;
+
+/// Each storm has at least this many new updates.
+const UPDATES: usize = 200;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Report {
+    pub verdict: Verdict,
+    pub digest: u64,
+    /// The rare paths that servers took, and how often.
+    pub rare: BTreeMap<&'static str, u64>,
+    pub updates: usize,
+    /// From the healing until every ring had saved again.
+    pub recovery: Duration,
+}
+
+/// The same seed gives the same report. A panic anywhere is a violation.
+pub fn storm(seed: u64, detail: Detail) -> Report {
+    let mut report =
+        Report { verdict: Ok(()), digest: 0, rare: BTreeMap::new(), updates: 0, recovery: Duration::ZERO };
+    report.verdict = without_panic(|| {
+        let mut dice = Dice::new(seed);
+        let mut sim = Sim::new(dice.within(0..u64::MAX), shape(&mut dice), detail);
+        rage(&mut sim, &mut dice);
+        let calm = sim.check().and_then(|()| calm::recover(&mut sim)).and_then(|recovery| {
+            report.recovery = recovery;
+            calm::keep_up(&mut sim).and_then(|()| calm::audit(&mut sim))
+        });
+        report.updates = sim.history.calls.iter().filter(|call| call.signed.is_some()).count();
+        (report.digest, report.rare) = (sim.digest(), std::mem::take(&mut sim.rare));
+        sim.check().and(calm)
+    });
+    report
+}
+
+fn shape(dice: &mut Dice) -> Shape {
+    let mut shape = Shape::tolerating(dice.pick(&[1, 1, 2]));
+    shape.projects = dice.pick(&[1, 1, 1, 2]);
+    shape.secondaries = (0..dice.within(1..4)).map(|_| SiteId(dice.pick(&[0, 0, 2]))).collect();
+    shape.sign_time = Duration::from_millis(dice.pick(&[0, 0, 0, 10, 80]));
+    shape.sync_time = Duration::from_millis(dice.pick(&[1, 1, 10, 40]));
+    if dice.percent(20) {
+        // The home of the first project leads it, and a leader's twin does the most harm.
+        let others = dice.shuffled(shape.primaries());
+        let twins = [shape.primaries()[1]].into_iter().filter(|_| dice.percent(60)).chain(others);
+        shape.twins = twins.take(shape.faults).collect();
+        shape.twins.dedup();
+    }
+    shape
+}
+
+/// Users' bursts and faults, each at random times.
+fn rage(sim: &mut Sim, dice: &mut Dice) {
+    let length = dice.millis(3_000..8_000) * dice.pick(&[1, 1, 1, 3]);
+    let (mut load, mut mischief) = (Load::new(sim, dice.fork()), Mischief::new(sim, dice.fork()));
+    let (mut next_burst, mut next_fault) = (sim.now(), sim.now() + dice.millis(0..500));
+    let (burst_gap, fault_gap) = (length / 20, length / dice.within(2..12) as u32);
+    while load.updates < UPDATES || mischief.done == 0 {
+        let next = mischief.next_undo().into_iter().chain([next_burst, next_fault]).min();
+        sim.run_for(next.unwrap_or_default().saturating_sub(sim.now()));
+        mischief.undo_due(sim);
+        if next_burst <= sim.now() {
+            load.burst(sim);
+            next_burst = sim.now() + dice.up_to(burst_gap);
+        }
+        if next_fault <= sim.now() {
+            mischief.strike(sim, length);
+            next_fault = sim.now() + dice.up_to(fault_gap);
+        }
+    }
+    sim.run_for(dice.millis(0..500));
+    mischief.end(sim);
+}
+
+fn without_panic(run: impl FnOnce() -> Verdict) -> Verdict {
+    thread_local! {
+        /// `Some` while a run is under way on this thread.
+        static PANIC: RefCell<Option<String>> = const { RefCell::new(None) };
+    }
+    static HOOK: Once = Once::new();
+    HOOK.call_once(|| {
+        let usual = panic::take_hook();
+        panic::set_hook(Box::new(move |panic| {
+            PANIC.with_borrow_mut(|words| {
+                words.as_mut().map_or_else(|| usual(panic), |words| *words = panic.to_string())
+            });
+        }));
+    });
+    PANIC.set(Some(String::new()));
+    let result = panic::catch_unwind(AssertUnwindSafe(run));
+    let evidence = PANIC.take().unwrap_or_default().replace('\n', " ");
+    result.unwrap_or(Err(Violation { promise: "no panic", evidence }))
+}

@@ -1,0 +1,42 @@
+//! Virtual time: it jumps to whatever is due next. Ties keep their order.
+
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+use std::time::Duration;
+
+pub struct Agenda<T> {
+    pub now: Duration,
+    /// When, in what order, and in which slot. Events are large, so they stay out of the heap.
+    due: BinaryHeap<Reverse<(Duration, u64, usize)>>,
+    slots: Vec<Option<T>>,
+    free: Vec<usize>,
+    planned: u64,
+}
+
+impl<T> Agenda<T> {
+    pub fn new() -> Self {
+        Self { now: Duration::ZERO, due: BinaryHeap::new(), slots: Vec::new(), free: Vec::new(), planned: 0 }
+    }
+
+    pub fn after(&mut self, delay: Duration, event: T) {
+        let slot = self.free.pop().unwrap_or_else(|| {
+            self.slots.push(None);
+            self.slots.len() - 1
+        });
+        self.slots[slot] = Some(event);
+        self.planned += 1;
+        self.due.push(Reverse((self.now + delay, self.planned, slot)));
+    }
+
+    /// Moves on to the next event, or to `limit` if that comes first.
+    pub fn next(&mut self, limit: Duration) -> Option<T> {
+        let Some(&Reverse((at, _, slot))) = self.due.peek().filter(|next| next.0.0 <= limit) else {
+            self.now = self.now.max(limit);
+            return None;
+        };
+        self.due.pop();
+        self.now = at;
+        self.free.push(slot);
+        self.slots[slot].take()
+    }
+}

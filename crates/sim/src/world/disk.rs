@@ -1,0 +1,232 @@
+//! A disk that keeps exactly what [`Disk`] and [`Write`] promise, and no more.
+//!
+//! The vote log and the verification of checkpoints are the store's own code. Chunks and nodes are maps.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::Bound;
+use std::sync::Arc;
+
+use keel_machine::{Disk, Kept, Recovered, Snapshot, Write};
+use keel_proof::content::ChunkId;
+use keel_proof::map::{MissingNode, Node, NodeSource};
+use keel_proof::{Blob, Directory, Hash, Height, RingId, Time, Verifier};
+use keel_store::Checkpoint;
+use keel_store::log::{Files, Log, MemoryFiles};
+use parking_lot::Mutex;
+
+use crate::Dice;
+
+/// Small, so that every run fills and reuses segments, and evicts from the cache.
+const SEGMENT_BYTES: u64 = 64 * 1024;
+const CACHED_CHUNKS: usize = 24;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Damage {
+    /// One byte of the vote log.
+    Log,
+    /// About a fifth of the chunks. They pass for kept until they are read.
+    Chunks,
+    /// About a fifth of the Merkle nodes.
+    Nodes,
+    /// All nodes, checkpoints and leases.
+    Index,
+}
+
+/// Clones share one disk.
+#[derive(Clone, Default)]
+pub struct SimulatedDisk {
+    log: MemoryFiles,
+    contents: Arc<Mutex<Contents>>,
+}
+
+#[derive(Clone, Default)]
+struct Contents {
+    chunks: BTreeMap<ChunkId, Chunk>,
+    cache: VecDeque<(ChunkId, Blob)>,
+    nodes: BTreeMap<(RingId, Hash), Arc<Node>>,
+    /// A crash keeps some prefix of these.
+    unsynced_nodes: Vec<(RingId, Hash)>,
+    checkpoints: BTreeMap<RingId, Checkpoint>,
+    /// Of the checkpoints that verified at the last start, or were made since.
+    heights: BTreeMap<RingId, Height>,
+}
+
+#[derive(Clone, Default)]
+struct Chunk {
+    bytes: Blob,
+    synced: bool,
+    rotten: bool,
+    lease: Option<Time>,
+    synced_lease: Option<Time>,
+}
+
+impl SimulatedDisk {
+    /// A separate disk with the same contents.
+    pub fn copy(&self) -> Self {
+        Self { log: self.log.copy(), contents: Arc::new(Mutex::new(self.contents.lock().clone())) }
+    }
+
+    pub fn open_log(&self) -> (Log<MemoryFiles>, Vec<Blob>) {
+        Log::open(self.log.clone(), SEGMENT_BYTES, |id| self.holds(id)).expect("memory does not fail")
+    }
+
+    pub fn recover(&self, directory: &Directory, verifier: &Verifier) -> (Log<MemoryFiles>, Recovered) {
+        let stored = self.contents.lock().checkpoints.clone();
+        let snapshots = Checkpoint::verify_all(stored, directory, verifier, |ring| self.nodes(ring));
+        let heads = snapshots.iter().map(|snapshot| &snapshot.certificate.head);
+        self.contents.lock().heights = heads.map(|head| (head.ring, head.height)).collect();
+        let (log, records) = self.open_log();
+        (log, Recovered { snapshots, records })
+    }
+
+    /// Makes a write readable.
+    pub fn apply(&self, write: &Write) {
+        let contents = &mut *self.contents.lock();
+        match write {
+            Write::Record(_) | Write::Mark | Write::Forget => {}
+            Write::Chunk(id, bytes) => {
+                assert_eq!(Hash::of_bytes(bytes), id.hash, "a writer checks a chunk's hash");
+                let chunk = contents.chunks.entry(*id).or_default();
+                chunk.synced &= !std::mem::take(&mut chunk.rotten);
+                chunk.bytes = bytes.clone();
+            }
+            Write::Lease(id, until) => {
+                contents.chunks.entry(*id).and_modify(|chunk| chunk.lease = chunk.lease.max(Some(*until)));
+            }
+            Write::Discard(id, time) => {
+                contents.chunks.retain(|kept, chunk| kept != id || chunk.lease >= Some(*time));
+            }
+            Write::Cache(id, bytes) => {
+                assert_eq!(Hash::of_bytes(bytes), id.hash, "a writer checks a chunk's hash");
+                contents.cache.truncate(CACHED_CHUNKS - 1);
+                contents.cache.push_front((*id, bytes.clone()));
+            }
+            Write::Nodes(ring, nodes) => {
+                for (hash, bytes) in nodes {
+                    let node = Node::decode(bytes.clone()).ok().filter(|node| node.hash() == *hash);
+                    let node = node.expect("a writer checks a node's hash");
+                    if contents.nodes.insert((*ring, *hash), node.into()).is_none() {
+                        contents.unsynced_nodes.push((*ring, *hash));
+                    }
+                }
+            }
+        }
+    }
+
+    /// Makes a write that was applied survive a crash.
+    pub fn harden(&self, write: &Write) {
+        let contents = &mut *self.contents.lock();
+        match write {
+            Write::Chunk(id, _) => _ = contents.chunks.entry(*id).and_modify(|chunk| chunk.synced = true),
+            Write::Lease(id, _) => {
+                let harden = |chunk: &mut Chunk| (chunk.synced, chunk.synced_lease) = (true, chunk.lease);
+                contents.chunks.entry(*id).and_modify(harden);
+            }
+            Write::Nodes(..) => contents.unsynced_nodes.clear(),
+            _ => {}
+        }
+    }
+
+    pub fn checkpoint(&self, snapshot: &Snapshot) {
+        let (contents, head) = (&mut *self.contents.lock(), &snapshot.certificate.head);
+        if contents.heights.get(&head.ring) <= Some(&head.height) {
+            for node in snapshot.state.map().unflushed() {
+                node.mark_flushed();
+                contents.nodes.insert((head.ring, node.hash()), node);
+            }
+            contents.unsynced_nodes.clear();
+            contents.checkpoints.insert(head.ring, Checkpoint::of(snapshot));
+            contents.heights.insert(head.ring, head.height);
+        }
+    }
+
+    /// Loses some or all of what is not synced. Without a power cut, what the log has written is safe.
+    pub fn crash(&self, power_cut: bool, dice: &mut Dice) {
+        let lost = dice.pick(&[100, 50, 10]);
+        if power_cut {
+            self.log.lose_power(|| dice.percent(lost));
+        }
+        let contents = &mut *self.contents.lock();
+        contents.cache.clear();
+        contents.chunks.retain(|_, chunk| {
+            chunk.lease = chunk.synced_lease;
+            std::mem::replace(&mut chunk.synced, true) || !dice.percent(lost)
+        });
+        let survivors = dice.below(contents.unsynced_nodes.len() + 1);
+        for name in contents.unsynced_nodes.drain(..).skip(survivors) {
+            contents.nodes.remove(&name);
+        }
+    }
+
+    pub fn damage(&self, damage: Damage, dice: &mut Dice) {
+        let contents = &mut *self.contents.lock();
+        match damage {
+            Damage::Log => _ = self.flip_a_byte_of_the_log(dice),
+            Damage::Chunks => contents.chunks.values_mut().for_each(|chunk| chunk.rotten |= dice.percent(20)),
+            Damage::Nodes => contents.nodes.retain(|_, _| !dice.percent(20)),
+            Damage::Index => {
+                contents.nodes.clear();
+                contents.checkpoints.clear();
+                contents
+                    .chunks
+                    .values_mut()
+                    .for_each(|chunk| (chunk.lease, chunk.synced_lease) = (None, None));
+            }
+        }
+    }
+
+    fn flip_a_byte_of_the_log(&self, dice: &mut Dice) -> Option<()> {
+        let mut files = self.log.clone();
+        let file = dice.shuffled(files.list().ok()?).pop()?;
+        let bytes = files.read(file).ok()??;
+        let at = dice.below(bytes.len());
+        files.write(file, at as u64, &[!bytes[at]]).and_then(|()| files.sync(file)).ok()
+    }
+
+    /// Whether the chunk would be there, and sound, after a power cut.
+    pub fn holds(&self, id: &ChunkId) -> bool {
+        self.contents.lock().chunks.get(id).is_some_and(|chunk| chunk.synced && !chunk.rotten)
+    }
+}
+
+impl Chunk {
+    fn kept(&self) -> Kept {
+        Kept { size: self.bytes.len() as u64, lease: self.lease }
+    }
+}
+
+impl Disk for SimulatedDisk {
+    fn nodes(&self, ring: RingId) -> Arc<dyn NodeSource> {
+        Arc::new(Nodes(Arc::clone(&self.contents), ring))
+    }
+
+    fn chunk(&self, id: &ChunkId) -> Option<Blob> {
+        let contents = &mut *self.contents.lock();
+        if contents.chunks.get(id).is_some_and(|chunk| chunk.rotten) {
+            contents.chunks.remove(id);
+        }
+        let cached = || contents.cache.iter().find(|(cached, _)| cached == id).map(|(_, bytes)| bytes);
+        contents.chunks.get(id).map(|chunk| &chunk.bytes).or_else(cached).cloned()
+    }
+
+    fn kept(&self, id: &ChunkId) -> Option<Kept> {
+        self.contents.lock().chunks.get(id).map(Chunk::kept)
+    }
+
+    fn kept_after(&self, after: Option<ChunkId>, limit: usize) -> Vec<(ChunkId, Kept)> {
+        let range = (after.map_or(Bound::Unbounded, Bound::Excluded), Bound::Unbounded);
+        self.contents.lock().chunks.range(range).take(limit).map(|(id, chunk)| (*id, chunk.kept())).collect()
+    }
+
+    fn nearly_full(&self) -> bool {
+        false
+    }
+}
+
+struct Nodes(Arc<Mutex<Contents>>, RingId);
+
+impl NodeSource for Nodes {
+    fn node(&self, hash: &Hash) -> Result<Arc<Node>, MissingNode> {
+        self.0.lock().nodes.get(&(self.1, *hash)).cloned().ok_or(MissingNode(*hash))
+    }
+}

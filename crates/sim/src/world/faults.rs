@@ -1,0 +1,249 @@
+//! All that can be done to a cluster. Keeping within f faults is up to the caller.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use keel_adversary::{Attack, Campaign, Tally};
+use keel_machine::{Context, Input, Part, Peer};
+use keel_proof::{ServerId, Time};
+use keel_wire::Message;
+
+use super::host::{Host, Reach};
+use super::process::{Process, Task};
+use super::{Damage, Detail, Happening, Node, Sim, SimulatedDisk, Weather};
+use crate::shape::key;
+
+/// How long a user takes to learn that a connection broke or came back.
+const LINK_NEWS: Duration = Duration::from_millis(80);
+
+/// A server's disk as it once was.
+pub struct Backup(ServerId, SimulatedDisk);
+
+/// Processes.
+impl Sim {
+    /// Does nothing to a server that is running.
+    pub fn start(&mut self, server: ServerId) {
+        if self.is_running(server) {
+            return;
+        }
+        self.tell_of(format_args!("s{server} starts"));
+        for index in self.all_hosts_of(server) {
+            let (host, mut effects) = (&mut self.hosts[index], Vec::new());
+            let context = Context {
+                me: server,
+                identity: key("identity", server.0),
+                directory: Arc::clone(&self.directory),
+                verifier: self.verifier.clone(),
+                disk: Arc::new(host.disk.clone()),
+                entropy: host.dice.hash(),
+                sign_time: self.shape.sign_time,
+                sync_time: self.shape.sync_time,
+            };
+            host.started = self.agenda.now;
+            let (now, disk, dice) = (host.clock(host.started), host.disk.clone(), host.dice.fork());
+            host.process = Some(Process::start(now, context, disk, &host.adversary, dice, &mut effects));
+            self.take_effect(index, effects);
+        }
+        self.tell_users(server, true);
+    }
+
+    /// Its connections close. What the log has written survives, synced or not.
+    pub fn kill(&mut self, server: ServerId) {
+        self.tell_of(format_args!("s{server} is killed"));
+        self.stop(server, false);
+        self.tell_users(server, false);
+    }
+
+    /// Nobody is told, and any unsynced sector may be lost.
+    pub fn cut_power(&mut self, server: ServerId) {
+        self.tell_of(format_args!("s{server} loses power"));
+        self.stop(server, true);
+    }
+
+    pub fn pause(&mut self, server: ServerId) {
+        self.tell_of(format_args!("s{server} is paused"));
+        self.change(server, |host| {
+            host.paused = host.paused.take().or(host.process.as_ref().map(|_| Vec::new()))
+        });
+    }
+
+    pub fn resume(&mut self, server: ServerId) {
+        for index in self.all_hosts_of(server) {
+            let Some(held) = self.hosts[index].paused.take() else { continue };
+            self.tell_of(format_args!("s{server} resumes"));
+            held.into_iter().for_each(|task| self.run_task(index, task));
+        }
+    }
+
+    pub fn set_clock(&mut self, server: ServerId, ahead_ms: i64) {
+        self.tell_of(format_args!("s{server}'s clock is {ahead_ms} ms ahead"));
+        self.change(server, |host| host.skew_ms = ahead_ms);
+    }
+
+    pub fn is_running(&self, server: ServerId) -> bool {
+        self.hosts[server.0 as usize].process.is_some()
+    }
+
+    fn stop(&mut self, server: ServerId, power_cut: bool) {
+        self.change(server, |host| {
+            (host.process, host.paused, host.run) = (None, None, host.run + 1);
+            host.disk.crash(power_cut, &mut host.dice);
+        });
+    }
+
+    fn tell_users(&mut self, server: ServerId, up: bool) {
+        (0..self.users.len())
+            .for_each(|user| self.agenda.after(LINK_NEWS, Happening::Link { user, server, up }));
+    }
+}
+
+/// Disks. Each of these leaves the server stopped.
+impl Sim {
+    pub fn wipe(&mut self, server: ServerId) {
+        self.kill(server);
+        self.tell_of(format_args!("s{server}'s disk is wiped"));
+        self.suspects.damaged.insert(server);
+        self.change(server, |host| host.disk = SimulatedDisk::default());
+    }
+
+    pub fn damage(&mut self, server: ServerId, damage: Damage) {
+        self.kill(server);
+        self.tell_of(format_args!("s{server}'s disk is damaged: {damage:?}"));
+        self.suspects.damaged.insert(server);
+        // After a power cut, damage to the very last group cannot be told from a torn write.
+        self.suspects.forgetful.extend((damage == Damage::Log).then_some(server));
+        self.change(server, |host| host.disk.damage(damage, &mut host.dice));
+    }
+
+    pub fn roll_back(&mut self, Backup(server, disk): &Backup) {
+        self.kill(*server);
+        self.tell_of(format_args!("s{server}'s disk is rolled back"));
+        self.suspects.damaged.insert(*server);
+        self.suspects.forgetful.insert(*server);
+        self.change(*server, |host| host.disk = disk.copy());
+    }
+
+    /// The server runs on.
+    pub fn back_up(&mut self, server: ServerId) -> Backup {
+        self.tell_of(format_args!("s{server}'s disk is backed up"));
+        let disk = self.hosts[server.0 as usize].disk.copy();
+        disk.crash(true, &mut self.dice);
+        Backup(server, disk)
+    }
+
+    /// From now on, the checkers expect this server's disk to be as good as any.
+    pub fn trust_disk_again(&mut self, server: ServerId) {
+        self.tell_of(format_args!("s{server} is whole again"));
+        self.suspects.damaged.remove(&server);
+    }
+}
+
+/// The network.
+impl Sim {
+    pub fn set_weather(&mut self, weather: Weather) {
+        self.tell_of(format_args!("{weather:?}"));
+        self.network.weather = weather;
+    }
+
+    /// Loses all that any of `from` sends to any of `to`.
+    pub fn cut(&mut self, from: &[Node], to: &[Node]) {
+        self.tell_of(format_args!("{} cannot reach {}", names(from), names(to)));
+        self.network.cuts.extend(from.iter().flat_map(|from| to.iter().map(|to| (*from, *to))));
+    }
+
+    /// Cuts these off from all the others, both ways.
+    pub fn isolate(&mut self, side: &[Node]) {
+        let others: Vec<_> = self.nodes().into_iter().filter(|node| !side.contains(node)).collect();
+        self.cut(side, &others);
+        self.cut(&others, side);
+    }
+
+    /// Loses the messages for which this says so, given the sender and the receiver. It may also just look.
+    pub fn lose(&mut self, filter: impl FnMut(Node, Node, &Message) -> bool + 'static) {
+        self.network.filters.push(Box::new(filter));
+    }
+
+    /// Undoes every cut and every filter.
+    pub fn reconnect(&mut self) {
+        self.tell_of(format_args!("everyone can reach everyone"));
+        self.network.cuts.clear();
+        self.network.filters.clear();
+    }
+
+    /// Sends a message as if that server had, which makes it a liar.
+    pub fn forge(&mut self, from: ServerId, to: Node, message: Message) {
+        self.suspects.liars.insert(from);
+        let to = match to {
+            Node::Server(server) => Peer::Server(server),
+            Node::User(user) => Peer::Client(self.users[user].link),
+        };
+        self.send(Peer::Server(from), to, message);
+    }
+
+    /// Breaks all of a user's connections, and makes new ones.
+    pub fn redial(&mut self, user: usize) {
+        self.tell_of(format_args!("u{user} redials"));
+        let old = self.users[user].link;
+        self.users[user].link.number += self.users.len() as u64;
+        for host in 0..self.hosts.len() {
+            for part in [Part::Ring, Part::Tree, Part::Depot] {
+                self.run_task(host, Task::Input(part, Input::Gone(old)));
+            }
+        }
+        for server in self.shape.servers() {
+            for up in [false, self.is_running(server)] {
+                self.agenda.after(Duration::ZERO, Happening::Link { user, server, up });
+            }
+        }
+    }
+}
+
+/// Liars.
+impl Sim {
+    /// These servers collude in the attack from now on, and after every restart. Returns each one's tally.
+    pub fn attack(&mut self, servers: &[ServerId], attack: Attack) -> Vec<Tally> {
+        let accomplices: BTreeSet<_> = servers.iter().copied().collect();
+        let campaign = Campaign { attack, window: Time(0)..Time(u64::MAX), accomplices };
+        let mut tallies = Vec::new();
+        for &server in servers {
+            self.tell_of(format_args!("s{server} attacks: {attack:?}"));
+            self.suspects.liars.insert(server);
+            self.change(server, |host| tallies.push(host.adversary.plan(campaign.clone())));
+        }
+        tallies
+    }
+
+    /// From now on `audience` talks to this server's twin, and everyone else to the server.
+    pub fn split_twins(&mut self, server: ServerId, audience: &[Node]) {
+        self.tell_of(format_args!("s{server}'s twin talks to {}", names(audience)));
+        self.suspects.liars.insert(server);
+        let (theirs, ours) = self.nodes().into_iter().partition(|node| audience.contains(node));
+        let (first, twin) = self.hosts_of(server);
+        self.hosts[first].reach = Reach::Only(ours);
+        self.hosts[twin.expect("the shape names the twins")].reach = Reach::Only(theirs);
+    }
+
+    pub fn is_liar(&self, server: ServerId) -> bool {
+        self.suspects.liars.contains(&server)
+    }
+}
+
+impl Sim {
+    fn all_hosts_of(&self, server: ServerId) -> Vec<usize> {
+        let (first, twin) = self.hosts_of(server);
+        twin.into_iter().chain([first]).collect()
+    }
+
+    fn change(&mut self, server: ServerId, change: impl FnMut(&mut Host)) {
+        self.hosts.iter_mut().filter(|host| host.server == server).for_each(change);
+    }
+
+    pub(crate) fn tell_of(&self, fault: std::fmt::Arguments) {
+        self.say(Detail::Faults, format_args!("** {fault}"));
+    }
+}
+
+fn names(nodes: &[Node]) -> String {
+    nodes.iter().map(Node::to_string).collect::<Vec<_>>().join(" ")
+}

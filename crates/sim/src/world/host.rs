@@ -1,0 +1,73 @@
+//! One computer: a disk, a clock, and perhaps a running process. Twins are two hosts with one identity.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use keel_adversary::Adversary;
+use keel_machine::{Instant, Now};
+use keel_proof::{ServerId, Time};
+
+use super::Node;
+use super::disk::SimulatedDisk;
+use super::process::{Process, Task};
+use crate::Dice;
+use crate::shape::DAWN;
+
+pub struct Host {
+    pub server: ServerId,
+    pub disk: SimulatedDisk,
+    pub adversary: Adversary,
+    /// Twins throw the same dice, so they do the same for as long as they hear the same.
+    pub dice: Dice,
+    pub skew_ms: i64,
+    pub process: Option<Process>,
+    /// Counts the starts, so that what a dead process planned is not done.
+    pub run: u32,
+    pub started: Duration,
+    /// What came due while it was paused.
+    pub paused: Option<Vec<Task>>,
+    pub reach: Reach,
+}
+
+/// Whom a host talks to.
+pub enum Reach {
+    All,
+    /// A twin that hears everything, and is not heard.
+    Shadow,
+    Only(BTreeSet<Node>),
+}
+
+impl Host {
+    pub fn new(server: ServerId, dice: Dice, reach: Reach) -> Self {
+        let (disk, adversary, started) = Default::default();
+        Self {
+            server,
+            disk,
+            adversary,
+            dice,
+            skew_ms: 0,
+            process: None,
+            run: 0,
+            started,
+            paused: None,
+            reach,
+        }
+    }
+
+    pub fn clock(&self, now: Duration) -> Now {
+        let time = Time((DAWN + now).0.saturating_add_signed(self.skew_ms * 1000));
+        Now { instant: Instant(now - self.started), time }
+    }
+
+    pub fn hears(&self, node: Node) -> bool {
+        matches!(self.reach, Reach::Shadow) || self.speaks_to(node)
+    }
+
+    pub fn speaks_to(&self, node: Node) -> bool {
+        match &self.reach {
+            Reach::All => true,
+            Reach::Shadow => false,
+            Reach::Only(nodes) => nodes.contains(&node),
+        }
+    }
+}

@@ -1,0 +1,276 @@
+//! The simulated world, and the loop that runs it: take the next event, and plan what follows from it.
+
+mod agenda;
+mod disk;
+mod faults;
+mod host;
+mod network;
+mod process;
+mod script;
+mod trace;
+mod user;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use keel_client::Error;
+use keel_machine::{Action, Event, Input, Instant, Link, Notice, Now, Part, Peer};
+use keel_proof::{Directory, ProjectId, RingId, ServerId, SiteId, Verifier};
+use keel_wire::Message;
+
+pub use disk::Damage;
+pub(crate) use disk::SimulatedDisk;
+pub use faults::Backup;
+pub use network::{Node, Weather};
+pub use trace::Detail;
+
+use crate::check::{Suspects, Violation, Witness};
+use crate::history::{CallId, History, Told};
+use crate::shape::DAWN;
+use crate::{Dice, Shape};
+use agenda::Agenda;
+use host::Host;
+use network::Network;
+use process::{Effect, Task};
+use trace::Trace;
+use user::{Deed, User};
+
+/// Within a site.
+const LOCAL_DELAY: Duration = Duration::from_micros(200);
+
+/// A cluster with its users. Nothing happens in it but during the `run_*` calls and [`Sim::wait`].
+pub struct Sim {
+    pub shape: Shape,
+    pub directory: Arc<Directory>,
+    /// The project of ring 1 first.
+    pub projects: Vec<ProjectId>,
+    pub history: History,
+    pub dice: Dice,
+    /// How often each rare path was taken.
+    pub rare: BTreeMap<&'static str, u64>,
+    /// It only remembers what verified, so sharing it changes no answer.
+    verifier: Verifier,
+    agenda: Agenda<Happening>,
+    network: Network,
+    /// In order of server, and then the twins.
+    hosts: Vec<Host>,
+    users: Vec<User>,
+    /// The leader of the newest view that each server has begun in each ring.
+    leaders: BTreeMap<(RingId, ServerId), ServerId>,
+    suspects: Suspects,
+    witness: Witness,
+    violations: Vec<Violation>,
+    trace: Trace,
+}
+
+enum Happening {
+    Task { host: usize, run: u32, task: Task },
+    Arrival { from: Peer, to: Peer, message: Message },
+    Poll { user: usize },
+    Link { user: usize, server: ServerId, up: bool },
+}
+
+impl Sim {
+    /// Returns whether there was anything to do until then.
+    fn step(&mut self, limit: Duration) -> bool {
+        let Some(happening) = self.agenda.next(limit) else { return false };
+        let now = self.clock();
+        self.trace.mix(now.time);
+        match happening {
+            Happening::Task { host, run, task } if run == self.hosts[host].run => self.run_task(host, task),
+            Happening::Task { .. } => {}
+            Happening::Arrival { from, to, message } => self.deliver(from, to, message),
+            Happening::Poll { user } => self.run_user(user, |user| {
+                user.next_poll.take_if(|due| *due <= now.instant);
+                user.core.poll(now, &mut user.outputs);
+            }),
+            Happening::Link { user, server, up } => {
+                self.run_user(user, |user| user.core.link(now, server, up, &mut user.outputs));
+            }
+        }
+        true
+    }
+
+    /// The true time, which is what users' clocks show.
+    fn clock(&self) -> Now {
+        Now { instant: Instant(self.agenda.now), time: DAWN + self.agenda.now }
+    }
+
+    fn deliver(&mut self, from: Peer, to: Peer, message: Message) {
+        let (sender, now) = (self.node(from), self.clock());
+        match (from, to, Part::of(&message), message) {
+            (_, Peer::Server(server), Some(part), message) => {
+                let hears = |host: &usize| self.hosts[*host].hears(sender);
+                let (first, twin) = self.hosts_of(server);
+                let (first, twin) = (Some(first).filter(hears), twin.filter(hears));
+                if let Some(twin) = twin {
+                    self.run_task(twin, Task::Input(part, Input::Message(from, message.clone())));
+                }
+                if let Some(first) = first {
+                    self.run_task(first, Task::Input(part, Input::Message(from, message)));
+                }
+            }
+            (Peer::Server(server), Peer::Client(link), _, Message::Reply(tag, reply)) => {
+                self.run_user(self.user_of(link), |user| {
+                    if user.link == link {
+                        user.core.receive(now, server, tag, reply, &mut user.outputs);
+                    }
+                });
+            }
+            _ => {}
+        }
+    }
+
+    fn run_task(&mut self, index: usize, task: Task) {
+        let (host, mut effects) = (&mut self.hosts[index], Vec::new());
+        let now = host.clock(self.agenda.now);
+        match (&mut host.paused, &mut host.process) {
+            (Some(held), _) => held.push(task),
+            (None, Some(process)) => process.run(now, task, &mut effects),
+            (None, None) => {}
+        }
+        self.take_effect(index, effects);
+    }
+
+    fn take_effect(&mut self, host: usize, effects: Vec<Effect>) {
+        let Host { server, run, .. } = self.hosts[host];
+        for effect in effects {
+            match effect {
+                Effect::Later(delay, task) => self.agenda.after(delay, Happening::Task { host, run, task }),
+                Effect::Outward(Action::Send(to, message)) => self.send_from(host, to, message),
+                Effect::Outward(Action::Broadcast(servers, message)) => {
+                    servers
+                        .into_iter()
+                        .for_each(|to| self.send_from(host, Peer::Server(to), message.clone()));
+                }
+                Effect::Outward(Action::Notice(notice)) => self.notice(server, notice),
+                Effect::Outward(Action::Tell(Part::Tree, Event::Certified { snapshot, blocks })) => {
+                    let head = &snapshot.certificate.head;
+                    self.trace.mix(head.root);
+                    let (ring, epoch, height, view) =
+                        (head.ring, head.epoch, head.height, snapshot.certificate.view);
+                    self.say(
+                        Detail::Calls,
+                        format_args!("s{server} ring {ring}: {height} is final (epoch {epoch}, view {view})"),
+                    );
+                    let heads = blocks.iter().map(|block| &block.head).chain([head]);
+                    self.violations.extend(self.witness.finalized(server, &snapshot.lineage, heads).err());
+                }
+                Effect::Outward(_) => {}
+            }
+        }
+    }
+
+    fn notice(&mut self, server: ServerId, notice: Notice) {
+        match notice {
+            Notice::Rare(ring, what) => {
+                self.say(Detail::Faults, format_args!("s{server} ring {ring}: {what}"));
+                *self.rare.entry(what).or_default() += 1;
+            }
+            Notice::View { ring, epoch, view, leader } => {
+                self.say(
+                    Detail::Faults,
+                    format_args!("s{server} ring {ring}: epoch {epoch}, view {view}, led by s{leader}"),
+                );
+                self.leaders.insert((ring, server), leader);
+            }
+            Notice::Misbehaved { peer, why } => {
+                let accused = self.node(peer);
+                self.say(Detail::Faults, format_args!("s{server} accuses {accused}: {why}"));
+                self.violations
+                    .extend(self.suspects.check_accusation(Node::Server(server), accused, why).err());
+            }
+        }
+    }
+
+    fn send_from(&mut self, index: usize, to: Peer, message: Message) {
+        let Host { server, run, .. } = self.hosts[index];
+        if to == Peer::Server(server) {
+            if let Some(part) = Part::of(&message) {
+                let task = Task::Input(part, Input::Message(to, message));
+                self.agenda.after(LOCAL_DELAY, Happening::Task { host: index, run, task });
+            }
+        } else if self.hosts[index].speaks_to(self.node(to)) {
+            self.violations
+                .extend(self.witness.sent(self.agenda.now, server, &message, &self.suspects).err());
+            self.send(Peer::Server(server), to, message);
+        }
+    }
+
+    fn send(&mut self, from: Peer, to: Peer, message: Message) {
+        let (sender, receiver) = (self.node(from), self.node(to));
+        let Some((here, there)) = self.site_of(sender).zip(self.site_of(receiver)) else { return };
+        let delay = self.directory.delay(here, there).max(LOCAL_DELAY);
+        let [first, second] = self.network.fate(sender, receiver, &message);
+        let arrow = if first.is_some() { "->" } else { "-x" };
+        self.say(Detail::Messages, format_args!("{sender} {arrow} {receiver} {message:?}"));
+        self.trace.mix((sender, receiver));
+        if let Some(late) = second {
+            self.agenda.after(delay + late, Happening::Arrival { from, to, message: message.clone() });
+        }
+        if let Some(late) = first {
+            self.agenda.after(delay + late, Happening::Arrival { from, to, message });
+        }
+    }
+
+    fn run_user(&mut self, index: usize, act: impl FnOnce(&mut User)) {
+        let (now, user) = (self.clock(), &mut self.users[index]);
+        act(user);
+        let (deeds, link) = (user.digest(now), user.link);
+        if let Some(due) = user.core.deadline().filter(|due| user.next_poll.is_none_or(|next| *due < next)) {
+            user.next_poll = Some(due);
+            self.agenda.after(due.since(now.instant), Happening::Poll { user: index });
+        }
+        for deed in deeds {
+            match deed {
+                Deed::Send(server, message) => self.send(Peer::Client(link), Peer::Server(server), message),
+                Deed::End(id, result) => self.end_call(index, id, result),
+            }
+        }
+    }
+
+    fn end_call(&mut self, user: usize, id: CallId, result: Result<Told, Error>) {
+        let say = |words| self.say(Detail::Calls, format_args!("u{user} #{} {words}", id.0));
+        match &result {
+            Ok(Told::Outcome(told)) => say(format_args!("is told by s{}: {:?}", told.server, told.value)),
+            Ok(Told::Found(told, _)) => say(format_args!("is told by s{}: {:?}", told.server, told.value)),
+            Err(error) => say(format_args!("fails: {error}")),
+        }
+        self.trace.mix((id.0, result.is_ok()));
+        self.history.end(self.agenda.now, id, result);
+        let call = self.history.call(id);
+        let signed = self.witness.check_certificate(call, &self.verifier, &self.suspects);
+        self.violations.extend(signed.and(self.check_kept(call)).err());
+    }
+
+    fn say(&self, detail: Detail, words: std::fmt::Arguments) {
+        self.trace.say(detail, self.agenda.now, words);
+    }
+
+    /// The server's host, and its twin's.
+    fn hosts_of(&self, server: ServerId) -> (usize, Option<usize>) {
+        let twin = self.shape.twins.iter().position(|twin| *twin == server);
+        (server.0 as usize, twin.map(|nth| self.directory.servers.len() + nth))
+    }
+
+    fn node(&self, peer: Peer) -> Node {
+        match peer {
+            Peer::Server(server) => Node::Server(server),
+            Peer::Client(link) => Node::User(self.user_of(link)),
+        }
+    }
+
+    /// A user's links are numbered in steps of the number of users.
+    fn user_of(&self, link: Link) -> usize {
+        link.number as usize % self.users.len()
+    }
+
+    /// `None` for a server that a liar made up.
+    fn site_of(&self, node: Node) -> Option<SiteId> {
+        match node {
+            Node::Server(server) => Some(self.directory.servers.get(&server)?.site),
+            Node::User(user) => Some(self.users[user].site),
+        }
+    }
+}

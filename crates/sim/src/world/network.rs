@@ -1,0 +1,69 @@
+//! What happens to a message between two nodes.
+
+use std::collections::BTreeSet;
+use std::fmt;
+use std::time::Duration;
+
+use keel_proof::ServerId;
+use keel_wire::Message;
+
+use crate::Dice;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Node {
+    Server(ServerId),
+    User(usize),
+}
+
+/// Applies to every link. The default delivers everything, once, on time and in order.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Weather {
+    pub loss_percent: u64,
+    pub duplicate_percent: u64,
+    /// Each message is up to this much late, so that they pass each other.
+    pub jitter: Duration,
+    /// These are up to three seconds late.
+    pub straggler_percent: u64,
+}
+
+/// Given the sender and the receiver, says whether a message is lost.
+pub type Filter = Box<dyn FnMut(Node, Node, &Message) -> bool>;
+
+pub struct Network {
+    pub weather: Weather,
+    /// From and to.
+    pub cuts: BTreeSet<(Node, Node)>,
+    pub filters: Vec<Filter>,
+    dice: Dice,
+}
+
+impl Network {
+    pub fn new(dice: Dice) -> Self {
+        Self { weather: Weather::default(), cuts: BTreeSet::new(), filters: Vec::new(), dice }
+    }
+
+    /// How late each copy of the message arrives.
+    pub fn fate(&mut self, from: Node, to: Node, message: &Message) -> [Option<Duration>; 2] {
+        if self.cuts.contains(&(from, to))
+            || self.filters.iter_mut().any(|loses| loses(from, to, message))
+            || self.dice.percent(self.weather.loss_percent)
+        {
+            return [None; 2];
+        }
+        [Some(self.lateness()), self.dice.percent(self.weather.duplicate_percent).then(|| self.lateness())]
+    }
+
+    fn lateness(&mut self) -> Duration {
+        let straggles = self.dice.percent(self.weather.straggler_percent);
+        self.dice.up_to(if straggles { Duration::from_secs(3) } else { self.weather.jitter })
+    }
+}
+
+impl fmt::Display for Node {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Server(server) => write!(f, "s{server}"),
+            Self::User(user) => write!(f, "u{user}"),
+        }
+    }
+}

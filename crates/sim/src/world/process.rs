@@ -1,0 +1,219 @@
+//! One run of a server, from a start to a crash: its machines, and the threads that the real one has.
+//!
+//! As there, each part's writes are committed in groups, one signature is made at a time, and a machine
+//! may handle several inputs before it is polled.
+
+use std::mem;
+use std::time::Duration;
+
+use keel_adversary::Adversary;
+use keel_depot::{Depot, Periods};
+use keel_machine::{Action, Context, Input, Instant, Machine, Now, Part, Snapshot, Ticket, Write};
+use keel_proof::Role;
+use keel_ring::Primary;
+use keel_store::log::{Log, MemoryFiles};
+use keel_tree::Holder;
+
+use super::disk::SimulatedDisk;
+use crate::Dice;
+
+/// The shortest that the depot allows, so that a scenario can outlast a lease.
+pub const PERIODS: Periods = Periods { lease: Duration::from_secs(600), rest: Duration::from_secs(10) };
+
+/// What a poll costs, so that a machine that is always due still lets time pass.
+const POLL_TIME: Duration = Duration::from_micros(20);
+
+/// What a process does next.
+pub enum Task {
+    Input(Part, Input),
+    Poll(Part),
+    FinishCommit(Part),
+    FinishCheckpoint(Part, Ticket, Vec<Snapshot>),
+}
+
+pub enum Effect {
+    Later(Duration, Task),
+    /// For the network or for an observer.
+    Outward(Action),
+}
+
+pub struct Process {
+    context: Context,
+    disk: SimulatedDisk,
+    log: Log<MemoryFiles>,
+    threads: Vec<Thread>,
+    /// When the signer, and the thread that stores checkpoints, are next free.
+    signer_free: Instant,
+    checkpointer_free: Instant,
+    /// How long the parts take to hear each other.
+    mail_time: Duration,
+    dice: Dice,
+    actions: Vec<Action>,
+}
+
+struct Thread {
+    part: Part,
+    machine: Box<dyn Machine>,
+    next_poll: Option<Instant>,
+    queued: Commit,
+    in_flight: Option<Commit>,
+}
+
+#[derive(Default)]
+struct Commit {
+    writes: Vec<Write>,
+    ticket: Option<Ticket>,
+    checkpoints: Vec<(Ticket, Vec<Snapshot>)>,
+}
+
+impl Process {
+    pub fn start(
+        now: Now,
+        context: Context,
+        disk: SimulatedDisk,
+        adversary: &Adversary,
+        mut dice: Dice,
+        out: &mut Vec<Effect>,
+    ) -> Self {
+        let (log, recovered) = disk.recover(&context.directory, &context.verifier);
+        let mut machines: Vec<(Part, Box<dyn Machine>)> =
+            vec![(Part::Tree, Box::new(Holder::new(context.clone(), &recovered, now)))];
+        if context.directory.servers[&context.me].role == Role::Primary {
+            machines.push((Part::Ring, Box::new(Primary::new(context.clone(), &recovered, now))));
+            machines.push((Part::Depot, Box::new(Depot::with_periods(context.clone(), now, PERIODS))));
+        }
+        out.extend(machines.iter().map(|(part, _)| Effect::Later(Duration::ZERO, Task::Poll(*part))));
+        let thread = |(part, honest)| Thread {
+            part,
+            machine: adversary.wrap(part, &context, honest),
+            next_poll: Some(now.instant),
+            queued: Commit::default(),
+            in_flight: None,
+        };
+        Self {
+            threads: machines.into_iter().map(thread).collect(),
+            context,
+            disk,
+            log,
+            signer_free: now.instant,
+            checkpointer_free: now.instant,
+            mail_time: dice.millis(0..2),
+            dice,
+            actions: Vec::new(),
+        }
+    }
+
+    pub fn run(&mut self, now: Now, task: Task, out: &mut Vec<Effect>) {
+        let (Task::Input(part, _)
+        | Task::Poll(part)
+        | Task::FinishCommit(part)
+        | Task::FinishCheckpoint(part, ..)) = task;
+        let Some(at) = self.threads.iter().position(|thread| thread.part == part) else { return };
+        match task {
+            Task::Input(_, input) => self.handle(now, at, input, out),
+            Task::Poll(_) => {
+                if self.threads[at].next_poll.take_if(|due| *due <= now.instant).is_some() {
+                    self.poll(now, at, out);
+                }
+            }
+            Task::FinishCommit(_) => self.finish_commit(now, at, out),
+            Task::FinishCheckpoint(_, ticket, snapshots) => {
+                snapshots.iter().for_each(|snapshot| self.disk.checkpoint(snapshot));
+                self.handle(now, at, Input::Checkpointed(ticket), out);
+            }
+        }
+    }
+
+    fn handle(&mut self, now: Now, at: usize, input: Input, out: &mut Vec<Effect>) {
+        self.threads[at].machine.handle(now, input, &mut self.actions);
+        self.perform(now, at, out);
+        if self.dice.percent(85) {
+            self.poll(now, at, out);
+        } else {
+            let due = now.instant + self.dice.millis(0..1);
+            self.poll_by(now, at, due, out);
+        }
+    }
+
+    fn poll(&mut self, now: Now, at: usize, out: &mut Vec<Effect>) {
+        self.threads[at].machine.poll(now, &mut self.actions);
+        self.perform(now, at, out);
+        if let Some(due) = self.threads[at].machine.deadline() {
+            self.poll_by(now, at, due.max(now.instant + POLL_TIME), out);
+        }
+    }
+
+    fn poll_by(&mut self, now: Now, at: usize, due: Instant, out: &mut Vec<Effect>) {
+        let thread = &mut self.threads[at];
+        if thread.next_poll.is_none_or(|next| due < next) {
+            thread.next_poll = Some(due);
+            out.push(Effect::Later(due.since(now.instant), Task::Poll(thread.part)));
+        }
+    }
+
+    fn perform(&mut self, now: Now, at: usize, out: &mut Vec<Effect>) {
+        let thread = &mut self.threads[at];
+        for action in self.actions.drain(..) {
+            match action {
+                Action::Write(write) => {
+                    self.disk.apply(&write);
+                    thread.queued.writes.push(write);
+                }
+                Action::Sync(ticket) => thread.queued.ticket = Some(ticket),
+                Action::Checkpoint(ticket, snapshots) => thread.queued.checkpoints.push((ticket, snapshots)),
+                Action::Sign(key, digest) => {
+                    self.signer_free =
+                        self.signer_free.max(now.instant) + (self.context.sign_time + POLL_TIME);
+                    let signed = Task::Input(thread.part, Input::Signed(key.sign(&digest)));
+                    out.push(Effect::Later(self.signer_free.since(now.instant), signed));
+                }
+                Action::Tell(part, ref event) => {
+                    out.push(Effect::Later(self.mail_time, Task::Input(part, Input::Event(event.clone()))));
+                    out.push(Effect::Outward(action));
+                }
+                action => out.push(Effect::Outward(action)),
+            }
+        }
+        self.begin_commit(at, out);
+    }
+
+    fn begin_commit(&mut self, at: usize, out: &mut Vec<Effect>) {
+        let Thread { part, queued, in_flight, .. } = &mut self.threads[at];
+        if in_flight.is_some() || queued.ticket.is_none() && queued.checkpoints.is_empty() {
+            return;
+        }
+        let commit = in_flight.insert(mem::take(queued));
+        if *part == Part::Ring {
+            for write in &commit.writes {
+                match write {
+                    Write::Record(record) => self.log.append(record.clone()),
+                    Write::Mark => self.log.mark(),
+                    Write::Forget => self.log.forget(),
+                    Write::Chunk(id, _) => self.log.accompany(*id),
+                    _ => {}
+                }
+            }
+            self.log.write().expect("memory does not fail");
+        }
+        let half = self.context.sync_time / 2;
+        out.push(Effect::Later(half + self.dice.up_to(half), Task::FinishCommit(*part)));
+    }
+
+    fn finish_commit(&mut self, now: Now, at: usize, out: &mut Vec<Effect>) {
+        let Thread { part, in_flight, .. } = &mut self.threads[at];
+        let Commit { writes, ticket, checkpoints } = in_flight.take().expect("a commit was begun");
+        writes.iter().for_each(|write| self.disk.harden(write));
+        if *part == Part::Ring {
+            self.log.sync().expect("memory does not fail");
+        }
+        for (ticket, snapshots) in checkpoints {
+            self.checkpointer_free = self.checkpointer_free.max(now.instant) + self.dice.millis(1..400);
+            let finish = Task::FinishCheckpoint(*part, ticket, snapshots);
+            out.push(Effect::Later(self.checkpointer_free.since(now.instant), finish));
+        }
+        match ticket {
+            Some(ticket) => self.handle(now, at, Input::Synced(ticket), out),
+            None => self.begin_commit(at, out),
+        }
+    }
+}

@@ -1,0 +1,211 @@
+//! Founding a cluster, asking things of it, letting time pass, and looking inside.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use keel_client::core::Recency;
+use keel_proof::catalog::{Fact, Project, Record};
+use keel_proof::content::ChunkId;
+use keel_proof::{Answer, Command, Directory, Key, Op, Order, Outcome, ProjectId, Right, RingId, ServerId};
+use keel_proof::{SiteId, Verifier, VersionNumber};
+
+use super::agenda::Agenda;
+use super::host::{Host, Reach};
+use super::network::Network;
+use super::trace::Trace;
+use super::user::User;
+use super::{Detail, Node, Sim};
+use crate::check::{self, Suspects, Verdict, Witness};
+use crate::history::{Ask, Call, CallId, History, Told};
+use crate::shape::key;
+use crate::{Dice, Shape};
+
+impl Sim {
+    /// A running cluster whose projects exist, are empty, and may be written by every user. There is a
+    /// user at each site, and a last one, at site 0, who is kept for the audit.
+    pub fn new(seed: u64, shape: Shape, detail: Detail) -> Self {
+        let mut dice = Dice::new(seed);
+        let directory = Arc::new(Directory::new(shape.found(&mut dice)).expect("the founding is sound"));
+        let verifier = Verifier::default();
+        let mut hosts: Vec<_> =
+            shape.servers().into_iter().map(|id| Host::new(id, dice.fork(), Reach::All)).collect();
+        for twin in &shape.twins {
+            hosts.push(Host::new(*twin, hosts[twin.0 as usize].dice.clone(), Reach::Shadow));
+        }
+        let user = |n: usize| {
+            User::new(n as u32, SiteId((n % shape.sites()) as u16), &directory, &verifier, dice.hash())
+        };
+        let mut sim = Self {
+            users: (0..=shape.sites()).map(user).collect(),
+            hosts,
+            network: Network::new(dice.fork()),
+            witness: Witness::new(&directory),
+            projects: Vec::new(),
+            history: History::default(),
+            rare: BTreeMap::new(),
+            agenda: Agenda::new(),
+            leaders: BTreeMap::new(),
+            suspects: Suspects::default(),
+            violations: Vec::new(),
+            trace: Trace::new(detail),
+            shape,
+            directory,
+            verifier,
+            dice,
+        };
+        sim.say(Detail::Faults, format_args!("{:?}", sim.shape));
+        sim.found_primaries();
+        sim.shape.servers().into_iter().for_each(|server| sim.start(server));
+        sim.shape.rings().into_iter().skip(1).for_each(|ring| sim.create_project(ring));
+        sim
+    }
+
+    fn found_primaries(&mut self) {
+        for host in self.hosts.iter().filter(|host| (host.server.0 as usize) < self.shape.sites()) {
+            let (mut log, _) = host.disk.open_log();
+            log.append(keel_ring::first_record(&key("voting", host.server.0)));
+            log.write().and_then(|()| log.sync()).expect("memory does not fail");
+        }
+    }
+
+    fn create_project(&mut self, ring: RingId) {
+        let (name, owner) = (format!("project{ring}"), key("user", 0).public());
+        let project = Project::new(ring, &name, SiteId(ring.0 as u16), self.shape.faults as u8, owner, 0);
+        let (root, record) = (Key::new(project.id, ""), Record::Project(project));
+        let order =
+            Order::new(self.directory.cluster, Command::Publish(vec![(VersionNumber(0), record.clone())]));
+        self.administer(record.key(), Op::Order(Box::new(order.signed_by(&key("administrator", 0)))));
+
+        let read = self.call(0, Ask::read(record.key(), Recency::Within(Duration::MAX)));
+        let Some(Told::Found(found, _)) = read.told().cloned() else { panic!("no project record: {read:?}") };
+        let answer = Answer {
+            successions: Vec::new(),
+            certificate: found.certificate.into_inner(),
+            proof: found.proof,
+        };
+        self.administer(root.clone(), Op::Import(Box::new(Fact { path: record.key().path, answer })));
+
+        let grants =
+            (1..self.users.len() as u32).map(|user| (key("user", user).public(), Some(Right::Write)));
+        self.administer(root.clone(), Op::Share { grants: grants.collect() });
+        self.projects.push(root.project);
+    }
+
+    fn administer(&mut self, key: Key, op: Op) {
+        let call = self.call(0, Ask::Administer(key, op));
+        assert!(matches!(call.outcome(), Some(Outcome::Saved(_))), "a healthy cluster failed: {call:?}");
+    }
+
+    /// A file of the first project.
+    pub fn file(&self, path: &str) -> Key {
+        Key::new(self.projects[0], path)
+    }
+
+    /// Begins a call, which goes on as time passes.
+    pub fn ask(&mut self, user: usize, ask: Ask) -> CallId {
+        let (now, nonce) = (self.clock(), self.history.calls.len());
+        self.say(Detail::Calls, format_args!("u{user} #{nonce} asks {ask:?}"));
+        let signed = self.users[user].sign(now, nonce as u64, &ask);
+        let id = self.history.begin(self.agenda.now, user, ask, signed);
+        self.users[user].begin(now, id, &self.history);
+        self.run_user(user, |_| {});
+        id
+    }
+
+    /// Runs until the call ends, which it does by its deadline.
+    pub fn wait(&mut self, id: CallId) -> &Call {
+        while self.history.call(id).ended.is_none() {
+            assert!(self.step(Duration::MAX), "a call has no deadline");
+        }
+        self.history.call(id)
+    }
+
+    pub fn call(&mut self, user: usize, ask: Ask) -> &Call {
+        let id = self.ask(user, ask);
+        self.wait(id)
+    }
+
+    pub fn run_for(&mut self, time: Duration) {
+        self.run_until(time, |_| false);
+    }
+
+    /// Returns whether the condition came true within `limit`. It is tested after every event.
+    pub fn run_until(&mut self, limit: Duration, mut condition: impl FnMut(&Self) -> bool) -> bool {
+        let limit = self.agenda.now + limit;
+        while !condition(self) {
+            if !self.step(limit) {
+                return false;
+            }
+        }
+        true
+    }
+
+    /// Since the founding.
+    pub fn now(&self) -> Duration {
+        self.agenda.now
+    }
+
+    pub fn auditor(&self) -> usize {
+        self.users.len() - 1
+    }
+
+    /// Every server and every user.
+    pub fn nodes(&self) -> Vec<Node> {
+        self.shape
+            .servers()
+            .into_iter()
+            .map(Node::Server)
+            .chain((0..self.users.len()).map(Node::User))
+            .collect()
+    }
+
+    /// Who most of the members think leads the ring.
+    pub fn leader(&self, ring: RingId) -> ServerId {
+        let backers =
+            |leader: &ServerId| self.leaders.iter().filter(|(at, by)| at.0 == ring && *by == leader).count();
+        self.shape.primaries().into_iter().max_by_key(backers).expect("there are primaries")
+    }
+
+    /// Whether the server has sent a vote in every ring since that time.
+    pub fn has_voted_since(&self, server: ServerId, time: Duration) -> bool {
+        self.directory.rings.keys().all(|ring| self.witness.last_vote(server, *ring) >= Some(time))
+    }
+
+    /// Whether the server has this chunk synced and sound.
+    pub fn holds(&self, server: ServerId, project: ProjectId, hash: keel_proof::Hash) -> bool {
+        self.hosts[server.0 as usize].disk.holds(&ChunkId { project, hash })
+    }
+
+    /// Whether the server has all the content that anyone knows to be saved.
+    pub fn holds_all(&self, server: ServerId) -> bool {
+        let disk = &self.hosts[server.0 as usize].disk;
+        self.history
+            .calls
+            .iter()
+            .flat_map(|call| check::saved_chunks(&self.history, call))
+            .all(|id| disk.holds(&id))
+    }
+
+    /// Differs between two runs if anything in them did.
+    pub fn digest(&self) -> u64 {
+        self.trace.digest()
+    }
+
+    /// Judges everything so far against every promise.
+    pub fn check(&mut self) -> Verdict {
+        self.violations.first().cloned().map_or(Ok(()), Err)?;
+        for (user, state) in self.users.iter_mut().enumerate() {
+            for server in state.core.knowledge().lies().into_keys() {
+                self.suspects.check_accusation(Node::User(user), Node::Server(server), "it lied")?;
+            }
+        }
+        self.history.calls.iter().try_for_each(|call| self.check_kept(call))?;
+        check::history(&self.history)
+    }
+
+    pub(super) fn check_kept(&self, call: &Call) -> Verdict {
+        let disks = self.hosts[..self.shape.sites()].iter().map(|host| (host.server, &host.disk));
+        check::kept(&check::saved_chunks(&self.history, call), disks, self.shape.faults, &self.suspects)
+    }
+}

@@ -1,0 +1,208 @@
+//! A user: the client's core, and the few steps around it that a file of many chunks takes.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use keel_client::core::{Core, Done, Operation, Output, Prepared, Reading, Session};
+use keel_client::{Certified, Error};
+use keel_machine::{Instant, Link, Now};
+use keel_proof::content::{Chunk, Need, Walk, split};
+use keel_proof::limits::PAGE_ITEMS;
+use keel_proof::{Blob, Directory, Found, Hash, Key, Metadata, Op, Query, ServerId, SiteId, Verifier};
+use keel_wire::tree::Span;
+use keel_wire::{Message, Tag};
+
+use crate::history::{Ask, CallId, History, Told};
+use crate::shape::key;
+
+/// The deadlines that the `keel` command has.
+const UPDATE_PATIENCE: Duration = Duration::from_secs(30);
+const READ_PATIENCE: Duration = Duration::from_secs(10);
+
+pub struct User {
+    pub site: SiteId,
+    pub link: Link,
+    pub core: Core,
+    /// Where the core's outputs go, until [`User::digest`].
+    pub outputs: Vec<Output>,
+    pub next_poll: Option<Instant>,
+    session: Session,
+    under_way: BTreeMap<Tag, (CallId, Stage)>,
+}
+
+pub enum Deed {
+    Send(ServerId, Message),
+    End(CallId, Result<Told, Error>),
+}
+
+enum Stage {
+    /// These chunks go ahead of the request.
+    Stocking(Prepared, Vec<Chunk>),
+    Asking,
+    Reading(Key, Range<u64>),
+    Fetching(Box<Download>, Need),
+}
+
+struct Download {
+    key: Key,
+    walk: Walk,
+    found: Certified<Found>,
+    bytes: Vec<u8>,
+}
+
+impl User {
+    pub fn new(
+        number: u32,
+        site: SiteId,
+        directory: &Arc<Directory>,
+        verifier: &Verifier,
+        entropy: Hash,
+    ) -> Self {
+        let link = Link { number: number.into(), key: key("link", number).public() };
+        Self {
+            site,
+            link,
+            core: Core::new(Arc::clone(directory), site, verifier.clone(), entropy),
+            outputs: Vec::new(),
+            next_poll: None,
+            session: Session::new(key("user", number), directory.cluster, &link.key),
+            under_way: BTreeMap::new(),
+        }
+    }
+
+    /// `None` unless it is a new update.
+    pub fn sign(&self, now: Now, nonce: u64, ask: &Ask) -> Option<Prepared> {
+        let (key, op, bytes) = match ask.clone() {
+            Ask::Save(key, bytes, condition) => {
+                let (content, _) = split(bytes.clone());
+                let carried = if content.depth == 0 { bytes } else { Blob::default() };
+                (key, Op::Save { condition, content, metadata: Metadata::new() }, carried)
+            }
+            Ask::Delete(key, condition) => (key, Op::Delete { condition }, Blob::default()),
+            Ask::Administer(key, op) => (key, op, Blob::default()),
+            _ => return None,
+        };
+        Some(self.session.prepare(now.time, nonce, key, op, bytes).expect("users ask only for what is valid"))
+    }
+
+    pub fn begin(&mut self, now: Now, id: CallId, history: &History) {
+        let (call, limit) = (history.call(id), PAGE_ITEMS);
+        let original = history.original(call);
+        let signed = || original.signed.clone().expect("only an update is retried or recalled");
+        let (operation, stage) = match call.ask.clone() {
+            Ask::Save(..) | Ask::Delete(..) | Ask::Administer(..) | Ask::Retry(_) => {
+                let ahead = match (&original.ask, &signed().request().op) {
+                    (Ask::Save(_, bytes, _), Op::Save { content, .. }) if content.depth > 0 => {
+                        split(bytes.clone()).1
+                    }
+                    _ => Vec::new(),
+                };
+                return self.stock(now, id, signed(), ahead);
+            }
+            Ask::Recall(_) => {
+                let (key, request) = (signed().request().key.clone(), signed().request_key());
+                (Operation::Recall { key, request }, Stage::Asking)
+            }
+            Ask::Read { key, version, range, recency } => {
+                let query = version.map_or(Query::Latest(key.clone()), |n| Query::Version(key.clone(), n));
+                let span = Some(Span { start: range.start, end: range.end });
+                (Operation::Read { query, span, recency }, Stage::Reading(key, range))
+            }
+            Ask::History(key, recency) => {
+                let query = Query::History { key, before: None, limit };
+                (Operation::Read { query, span: None, recency }, Stage::Asking)
+            }
+            Ask::List(project, recency) => {
+                let query = Query::List {
+                    prefix: Key::new(project, ""),
+                    from: String::new(),
+                    delimiter: None,
+                    limit,
+                };
+                (Operation::Read { query, span: None, recency }, Stage::Asking)
+            }
+        };
+        self.start(now, id, operation, stage);
+    }
+
+    /// Takes the core's outputs, and starts the next step of any call that has one.
+    pub fn digest(&mut self, now: Now) -> Vec<Deed> {
+        let mut deeds = Vec::new();
+        while !self.outputs.is_empty() {
+            for output in std::mem::take(&mut self.outputs) {
+                match output {
+                    Output::Send(server, message) => deeds.push(Deed::Send(server, message)),
+                    Output::Finished(tag, done) => {
+                        let (id, stage) = self.under_way.remove(&tag).expect("an operation finishes once");
+                        let result = done.map(|done| self.advance(now, id, stage, done)).transpose();
+                        deeds.extend(result.map(|result| Deed::End(id, result)));
+                    }
+                    Output::LayoutOutdated => unreachable!("every server is in the founding document"),
+                }
+            }
+        }
+        deeds
+    }
+
+    fn advance(&mut self, now: Now, id: CallId, stage: Stage, done: Done) -> Option<Told> {
+        match (stage, done) {
+            (_, Done::Updated(outcome)) => Some(Told::Outcome(outcome)),
+            (Stage::Stocking(signed, ahead), _) => {
+                self.stock(now, id, signed, ahead);
+                None
+            }
+            (
+                stage,
+                Done::Read(Certified { value: Reading { found, bytes }, certificate, proof, age, server }),
+            ) => {
+                let found = Certified { value: found, certificate, proof, age, server };
+                match (stage, &found.value, bytes) {
+                    (Stage::Reading(key, range), Found::Version(Some(version)), None)
+                        if version.content.is_some() =>
+                    {
+                        let walk =
+                            Walk::range(version.content?, range).expect("the ring checks a content's shape");
+                        self.fetch(now, id, Box::new(Download { key, walk, found, bytes: Vec::new() }))
+                    }
+                    (.., bytes) => Some(Told::Found(found, bytes.unwrap_or_default())),
+                }
+            }
+            (Stage::Fetching(mut download, need), Done::Fetched(bytes)) => {
+                match need {
+                    Need::Index(_) => download.walk.open(&bytes).expect("the core checks an index"),
+                    Need::Data(_) => download.bytes.extend_from_slice(&bytes),
+                }
+                self.fetch(now, id, download)
+            }
+            (_, done) => unreachable!("{done:?} ends another kind of operation"),
+        }
+    }
+
+    fn stock(&mut self, now: Now, id: CallId, signed: Prepared, mut ahead: Vec<Chunk>) {
+        match ahead.pop() {
+            Some(chunk) => {
+                let key = signed.request().key.clone();
+                self.start(now, id, Operation::Stock { key, chunk }, Stage::Stocking(signed, ahead));
+            }
+            None => self.start(now, id, Operation::Update(signed), Stage::Asking),
+        }
+    }
+
+    fn fetch(&mut self, now: Now, id: CallId, mut download: Box<Download>) -> Option<Told> {
+        let Some(need) = download.walk.need() else {
+            return Some(Told::Found(download.found, download.bytes.into()));
+        };
+        let operation = Operation::Fetch { key: download.key.clone(), need: need.clone(), queued: 0 };
+        self.start(now, id, operation, Stage::Fetching(download, need));
+        None
+    }
+
+    fn start(&mut self, now: Now, id: CallId, operation: Operation, stage: Stage) {
+        let reads = matches!(operation, Operation::Read { .. } | Operation::Recall { .. });
+        let patience = if reads { READ_PATIENCE } else { UPDATE_PATIENCE };
+        let tag = self.core.start(now, &self.session, operation, patience, &mut self.outputs);
+        self.under_way.insert(tag, (id, stage));
+    }
+}
