@@ -111,7 +111,8 @@ impl Canvass {
 
 fn plan(turn: &Turn, committee: &Committee, passed_over: impl Fn(ServerId) -> bool) -> Way {
     let (now, knowledge) = (turn.now.instant, &*turn.knowledge);
-    Way::plan(knowledge.directory(), committee, knowledge.site(), |server| {
+    let delay = |from, to| knowledge.directory().delay(from, to);
+    Way::plan(committee, knowledge.site(), delay, |server| {
         knowledge.is_usable(now, server)
             && !knowledge.poor_relays.contains(now, server)
             && !passed_over(server)

@@ -11,7 +11,7 @@ use keel_proof::content::Content;
 use keel_proof::limits::REQUEST_LIFETIME;
 use keel_proof::{Blob, Key, Receipt, ServerId, Time};
 use keel_wire::depot;
-use keel_wire::reply::Reply;
+use keel_wire::reply::{Declined, Reply};
 
 use super::canvass::Canvass;
 use crate::core::errand::{Errand, Step, Turn};
@@ -28,6 +28,8 @@ pub(crate) struct Claim {
     bytes: Option<Blob>,
     /// The members that have said that the bytes arrived.
     holders: BTreeSet<ServerId>,
+    /// Those that could get a chunk from nobody.
+    wanting: BTreeSet<ServerId>,
     receipts: BTreeMap<ServerId, Receipt>,
 }
 
@@ -40,7 +42,8 @@ impl Claim {
         bytes: Option<Blob>,
     ) -> Result<Self, Error> {
         let canvass = Canvass::new(turn, session, key)?;
-        Ok(Self { canvass, content, bytes, holders: BTreeSet::new(), receipts: BTreeMap::new() })
+        let (holders, wanting, receipts) = Default::default();
+        Ok(Self { canvass, content, bytes, holders, wanting, receipts })
     }
 
     fn put(&self, turn: &mut Turn, to: ServerId, relays: &[depot::Relay]) {
@@ -69,6 +72,22 @@ impl Claim {
         match (turn.now.time + REQUEST_LIFETIME).since(receipt.expires) {
             Duration::ZERO => Ok(()),
             short => Err(Trouble::Stale(short)),
+        }
+    }
+
+    fn on_declined(&mut self, turn: &mut Turn, from: ServerId, why: Declined) -> Step {
+        self.holders.remove(&from);
+        if why == Declined::NoContent && self.bytes.is_none() {
+            self.wanting.insert(from);
+        }
+        self.canvass.declined(turn, from, why);
+        let committee = &self.canvass.committee;
+        let is_lost =
+            committee.servers().filter(|server| self.wanting.contains(server)).count() >= committee.quorum();
+        if is_lost || self.canvass.is_hopeless() {
+            Some(Err(self.give_up(turn)))
+        } else {
+            self.failed(turn, from)
         }
     }
 
@@ -112,15 +131,7 @@ impl Errand for Claim {
                 self.holders.insert(from);
                 None
             }
-            Reply::Declined(why) => {
-                self.holders.remove(&from);
-                self.canvass.declined(turn, from, why);
-                if self.canvass.is_hopeless() {
-                    Some(Err(self.give_up(turn)))
-                } else {
-                    self.failed(turn, from)
-                }
-            }
+            Reply::Declined(why) => self.on_declined(turn, from, why),
             _ => None,
         }
     }

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use keel_machine::Instant;
-use keel_proof::{Committee, Directory, Member, ServerId, SiteId};
+use keel_proof::{Committee, Member, ServerId, SiteId};
 use keel_wire::depot::Relay;
 
 const PASSED_OVER_FOR: Duration = Duration::from_secs(20);
@@ -26,21 +26,21 @@ pub(crate) struct PoorRelays(BTreeMap<ServerId, Instant>);
 impl Way {
     /// Only the members that are `fit` pass chunks on, unless none is.
     pub fn plan(
-        directory: &Directory,
         committee: &Committee,
         client: SiteId,
+        delay: impl Fn(SiteId, SiteId) -> Duration + Copy,
         fit: impl Fn(ServerId) -> bool,
     ) -> Self {
         let mut left: Vec<&Member> = committee.members.iter().collect();
-        left.sort_by_key(|member| (!fit(member.server), directory.delay(client, member.site)));
+        left.sort_by_key(|member| (!fit(member.server), delay(client, member.site)));
         let entry = left.remove(0);
-        let (mut reached, mut relays) = (vec![(entry, directory.delay(client, entry.site))], Vec::new());
+        let (mut reached, mut relays) = (vec![(entry, delay(client, entry.site))], Vec::new());
         while !left.is_empty() {
             let senders = reached.iter().filter(|(from, _)| *from == entry || fit(from.server));
             let hops = senders.flat_map(|&(from, at)| {
                 let hop = move |(index, to): (usize, &&Member)| {
-                    let delay = directory.delay(from.site, to.site);
-                    (at / 2 + delay, index, from.server, at + delay)
+                    let takes = delay(from.site, to.site);
+                    (at / 2 + takes, index, from.server, at + takes)
                 };
                 left.iter().enumerate().map(hop)
             });
@@ -50,7 +50,7 @@ impl Way {
             reached.push((to, at));
         }
         let mut replies: Vec<_> =
-            reached.iter().map(|(member, at)| *at + directory.delay(member.site, client)).collect();
+            reached.iter().map(|(member, at)| *at + delay(member.site, client)).collect();
         replies.sort_unstable();
         Self { entry: entry.server, relays, quorum_time: replies[committee.quorum() - 1] }
     }
@@ -79,5 +79,63 @@ impl PoorRelays {
 
     pub fn contains(&self, now: Instant, server: ServerId) -> bool {
         self.0.get(&server).is_some_and(|until| now < *until)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use keel_proof::{ClusterId, PublicKey, RingId, RingPlan};
+
+    use super::*;
+
+    /// Sites 0 to 2 are in America, 3 to 5 in Europe, and 6 in Asia.
+    const ROUND_TRIPS_MS: [&[u64]; 7] = [
+        &[0],
+        &[36, 0],
+        &[68, 80, 0],
+        &[88, 116, 140, 0],
+        &[96, 126, 144, 30, 0],
+        &[92, 110, 148, 44, 58, 0],
+        &[146, 150, 90, 150, 150, 150, 0],
+    ];
+
+    fn way(client: u16, unfit: &[u32]) -> Way {
+        let member = |id: u16| {
+            let key = PublicKey([0; 32]);
+            Member { server: ServerId(id.into()), site: SiteId(id), identity: key, voting: key }
+        };
+        let plan = RingPlan { ring: RingId(0), members: (0..7).map(member).collect() };
+        let delay = |SiteId(a), SiteId(b)| {
+            Duration::from_millis(ROUND_TRIPS_MS[usize::from(a.max(b))][usize::from(a.min(b))]) / 2
+        };
+        Way::plan(&plan.committee(ClusterId::default()), SiteId(client), delay, |server| {
+            !unfit.contains(&server.0)
+        })
+    }
+
+    #[test]
+    fn from_every_site_the_bytes_enter_each_other_continent_once() {
+        for client in 0..7 {
+            let way = way(client, &[]);
+            assert_eq!((way.entry, way.relays.len()), (ServerId(client.into()), 6));
+            assert_eq!(way.relays.iter().filter(|relay| relay.from.0 / 3 != relay.to.0 / 3).count(), 2);
+        }
+        assert_eq!(way(0, &[]).quorum_time, Duration::from_millis(107));
+    }
+
+    #[test]
+    fn an_unfit_member_gets_the_bytes_and_passes_none_on() {
+        let way = way(0, &[0, 3]);
+        assert_eq!((way.entry, way.relays.len()), (ServerId(1), 6));
+        assert!(way.relays.iter().all(|relay| ![0, 3].contains(&relay.from.0)));
+    }
+
+    #[test]
+    fn only_the_hops_at_which_an_upload_stopped_are_blamed() {
+        let suspects = |late: &[u32]| way(0, &[]).suspects(2, |server| !late.contains(&server.0));
+        assert_eq!(suspects(&[3, 4, 5]), [ServerId(3)]);
+        assert_eq!(suspects(&[0, 1, 2, 3, 4, 5, 6]), [ServerId(0)]);
+        assert!(suspects(&[4, 5]).contains(&ServerId(3)));
+        assert!(suspects(&[1, 2, 3, 4, 5, 6]).contains(&ServerId(0)));
     }
 }
