@@ -1,0 +1,49 @@
+# Changing the view, and coming back to a chain
+
+## One message for every reason to move
+
+**The problem.** A ring changes view when its leader is dead, slow or censoring, when a leader resigns, when a
+new leader never starts, and to go back home. Each could be a protocol of its own, and they would interact.
+
+**What we built.** A member says "I would rather be in view w", and goes on voting. Asking for a view counts
+for the lower ones too, and a member enters the highest view that 2f+1 have lately asked for, or that f+1 have
+entered. Every case is then only a choice of w: the next leader that is fit and not benched, or home's next view.
+Members need not agree on who is benched. If they differ, the ring moves to the lower choice.
+
+Nobody enters a view on their own timer, so a member that is cut off cannot run ahead and need to be fetched back.
+
+**Complaints are not signed.** With signatures, a member that leaves could prove to the rest that they should
+too. Without them, liars can complain to one member only and draw it out of the view early. That takes f+1
+honest complaints first, the member's move counts as a standing complaint, and the ring then runs only for as
+long as the liars themselves vote. We judged that cheaper than a signature, at up to 80 ms, on every complaint.
+
+**Pulses.** Timing requests alone finds a dead leader late. By our arithmetic for the farthest ring: the client
+waits 300 ms before it shows the request to all, the members 400 ms more, and the change itself and the first
+certificate take 450 ms. That is over the bar of a second. So primaries send each other a pulse ten times a
+second, from the thread that runs agreement, and 350 ms of silence is a complaint. The pulse also says how far
+each ring has got, which is how a starved member learns that it is behind.
+
+## Votes and proposals are never sent again
+
+A lost vote needs no repair, because a certificate on a later head makes the earlier ones final. A lost proposal
+shows up as a missing parent, which is fetched by hash. So a leader whose pipeline is late simply proposes
+another block, empty if need be.
+
+## A member that was fed a fork can rejoin the view
+
+The design has a member vote along one chain in a view. Taken strictly, a leader could put f honest members on a
+fork and lose their votes until the view ends, and a member that caught up by a copy could not know whether its old
+votes were on the chain.
+
+So the tip may also move to any head that is prepared in this view and at least as high (rule P2). Suppose two
+conflicting heads were prepared in one view. An honest member voted for both, so between those votes it moved its
+tip to a third head, prepared already, from which its second vote descends. That head is at least as high as its
+first vote and does not descend from it, so those two conflict as well. We have swapped one of the pair for a head
+that was prepared strictly earlier, and that cannot go on for ever.
+
+The exhaustive model that came with the design does not have this rule. It rests on this argument and the simulator.
+
+## The voting key lives in the vote log
+
+It is the log's first record, and is written again at each checkpoint. There is then no way to lose the votes and
+keep the key, and replacing the key is plain protocol logic that the simulator runs.
