@@ -6,4 +6,5 @@ mod demo;
 mod faults;
 mod harness;
 mod large_files;
+mod projects;
 mod writers;

@@ -1,0 +1,106 @@
+//! The commands for whole folders, projects and sharing.
+
+use std::fs;
+use std::path::Path;
+
+use keel_client::{HOME_VARIABLE, Profile};
+use keel_proof::{Hash, SecretKey};
+use serde_json::Value;
+
+use crate::harness::{Cluster, fails, succeeds};
+
+/// Runs command lines in a folder of its own, as one user.
+struct Shell<'a> {
+    cluster: &'a Cluster,
+    folder: tempfile::TempDir,
+    profile: Profile,
+}
+
+impl<'a> Shell<'a> {
+    fn new(cluster: &'a Cluster) -> Self {
+        Self { cluster, folder: tempfile::tempdir().unwrap(), profile: cluster.profile() }
+    }
+
+    /// Someone whom the cluster has never heard of.
+    fn stranger(cluster: &'a Cluster) -> Self {
+        let Self { folder, profile, .. } = Self::new(cluster);
+        let (founding, key) = (&profile.directory().founding, SecretKey::from_seed([7; 32]));
+        let profile = Profile::create(folder.path().join("home"), founding, &key, profile.site()).unwrap();
+        Self { cluster, folder, profile }
+    }
+
+    fn command(&self, line: &str) -> std::process::Command {
+        let mut command = self.cluster.keel(&line.split(' ').collect::<Vec<_>>());
+        command.current_dir(&self.folder).env(HOME_VARIABLE, self.profile.folder());
+        command
+    }
+
+    #[track_caller]
+    fn run(&self, line: &str) -> String {
+        succeeds(&mut self.command(line))
+    }
+
+    #[track_caller]
+    fn fails(&self, line: &str, code: i32, saying: &str) {
+        fails(&mut self.command(line), code, saying);
+    }
+
+    fn json(&self, line: &str, field: &str) -> Vec<Value> {
+        let field = |line| serde_json::from_str::<Value>(line).unwrap()[field].take();
+        self.run(&format!("{line} --json")).lines().map(field).collect()
+    }
+
+    fn write(&self, name: &str, bytes: impl AsRef<[u8]>) {
+        let path = self.folder.path().join(name);
+        fs::create_dir_all(path.parent().unwrap()).unwrap();
+        fs::write(path, bytes).unwrap();
+    }
+
+    fn read(&self, name: impl AsRef<Path>) -> Option<Vec<u8>> {
+        fs::read(self.folder.path().join(name)).ok()
+    }
+}
+
+#[test]
+fn a_folder_goes_up_and_comes_down_within_its_bounds() {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    let large: Vec<u8> = (0..100_000u32).flat_map(|index| Hash::of("noise", &index).0).collect();
+    let files = [("empty", &[][..]), ("deep/er/small", b"small"), ("deep/large", &large)];
+    files.iter().for_each(|(name, bytes)| shell.write(&format!("tree/{name}"), bytes));
+    shell.fails("cp tree keel://demo/", 2, "use -r");
+    shell.run("cp -r tree keel://demo/t");
+    assert_eq!(shell.run("ls keel://demo/t"), "t/deep/\nt/empty\n");
+    assert_eq!(shell.json("ls -r keel://demo/t/", "size"), [5, large.len(), 0]);
+
+    shell.run("cp keel://demo/hello.txt keel://demo/t/../escaped");
+    shell.fails("cp -r keel://demo/t copy", 1, "not safe as a local path");
+    assert_eq!(shell.read("escaped"), None);
+    assert!(
+        files.iter().all(|(name, bytes)| shell.read(Path::new("copy").join(name)).as_deref() == Some(bytes))
+    );
+    assert_eq!(shell.run("rm -r keel://demo/t"), "deleted 4 of 4 files\n");
+}
+
+#[test]
+fn a_guest_may_do_just_what_the_owner_allows() {
+    let cluster = Cluster::start();
+    let (owner, guest) = (Shell::new(&cluster), Shell::stranger(&cluster));
+    owner.run("project create corals --home tokyo --faults 1");
+    owner.fails("project create corals", 4, "another project");
+    assert_eq!(guest.json("project ls", "name"), ["corals", "demo"]);
+    guest.fails("project create mine", 6, "enrolled");
+    owner.run("cp keel://demo/hello.txt keel://corals/a");
+
+    let key = guest.profile.key().public();
+    assert_eq!(guest.json("whoami", "key"), [key.to_string()]);
+    guest.fails("cat keel://corals/a", 6, "may not read");
+    owner.run(&format!("share corals {key}"));
+    guest.run("cp keel://corals/a .");
+    guest.fails("cp a keel://corals/b", 6, "lack the right");
+    owner.run(&format!("share corals {key} --right write"));
+    guest.run("cp a keel://corals/b");
+    guest.fails(&format!("share corals {key} --right owner"), 6, "lack the right");
+    owner.run(&format!("unshare corals {key}"));
+    guest.fails("ls keel://corals", 6, "may not read");
+}
