@@ -23,8 +23,8 @@ use desk::Desk;
 pub use desk::Options;
 pub use exit::CODES;
 
-/// Few enough that their open files stay within the usual limit.
-const DISK_THREADS: usize = 64;
+/// More only fight over the lock of the folder that they write to.
+const DISK_THREADS: usize = 16;
 
 #[derive(clap::Subcommand)]
 pub enum Command {

@@ -2,10 +2,10 @@
 //!
 //! Staging changes no file. If it is cut short, staging the same bytes again sends only what is missing.
 
-use std::fs;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::time::{Duration, Instant};
+use std::{fs, io};
 
 use bytes::Bytes;
 use futures_util::StreamExt;
@@ -83,20 +83,17 @@ impl User {
     /// A file that changes or vanishes meanwhile is an error, never a mix of two versions.
     pub async fn stage_file(&self, key: &Key, path: &Path) -> Result<Staged, Error> {
         let failed = || Error::io(format!("cannot read {}", path.display()));
-        let file = tokio::fs::File::open(path).await.map_err(failed())?;
-        let before = file.metadata().await.map_err(failed())?;
+        let owned = path.to_owned();
+        let opened = tokio::task::spawn_blocking(move || open(&owned)).await;
+        let (file, before) = match opened.map_err(io::Error::other).flatten().map_err(failed())? {
+            Opened::Whole(bytes) => return Ok(Staged::of_chunk(bytes.into())),
+            Opened::Stream(file, before) => (tokio::fs::File::from_std(file), before),
+        };
         let staged = self.stage(key, file).await.map_err(|error| match error {
             Error::Io { cause, .. } => failed()(cause),
             error => error,
         })?;
-        let after = tokio::fs::metadata(path).await;
-        if before.is_file() && !after.is_ok_and(|after| fingerprint(&after) == fingerprint(&before)) {
-            let what = format!("{} was not saved", path.display());
-            return Err(Error::io(what)(std::io::Error::other(
-                "it changed while it was being read; try again",
-            )));
-        }
-        Ok(staged)
+        check_unchanged(path, &before).map(|()| staged).map_err(failed())
     }
 
     /// Stages the content of a version of `from`. Within a project, no large file's bytes move.
@@ -171,7 +168,36 @@ impl User {
     }
 }
 
-fn unreadable(cause: std::io::Error) -> Error {
+enum Opened {
+    Whole(Vec<u8>),
+    Stream(fs::File, Box<fs::Metadata>),
+}
+
+/// A file of one chunk is read there and then, so that thousands of saves hold no files open.
+fn open(path: &Path) -> io::Result<Opened> {
+    let mut file = fs::File::open(path)?;
+    let before = file.metadata()?;
+    if !before.is_file() || before.len() > CHUNK_BYTES {
+        return Ok(Opened::Stream(file, Box::new(before)));
+    }
+    let mut bytes = Vec::with_capacity(before.len() as usize);
+    io::Read::read_to_end(&mut io::Read::take(&mut file, CHUNK_BYTES + 1), &mut bytes)?;
+    if bytes.len() as u64 > CHUNK_BYTES {
+        // It is growing, or is one of those that the kernel makes up as they are read.
+        io::Seek::rewind(&mut file)?;
+        return Ok(Opened::Stream(file, Box::new(before)));
+    }
+    check_unchanged(path, &before).map(|()| Opened::Whole(bytes))
+}
+
+fn check_unchanged(path: &Path, before: &fs::Metadata) -> io::Result<()> {
+    if before.is_file() && !fs::metadata(path).is_ok_and(|after| fingerprint(&after) == fingerprint(before)) {
+        return Err(io::Error::other("it changed while it was being read, so it was not saved; try again"));
+    }
+    Ok(())
+}
+
+fn unreadable(cause: io::Error) -> Error {
     Error::io("cannot read what is to be saved")(cause)
 }
 

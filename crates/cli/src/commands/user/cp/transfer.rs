@@ -6,15 +6,11 @@ use anyhow::{Context, Result};
 use keel_client::{Staged, WHOLE};
 use keel_proof::{Condition, Key, Metadata};
 use serde_json::json;
-use tokio::sync::Semaphore;
 
 use super::landing::Landing;
 use crate::commands::user::address::Address;
 use crate::commands::user::desk::{Desk, Stored};
 use crate::commands::user::show::{self, Line, printable};
-
-/// A thousand saves may be in flight, and a process may often have only a thousand files open.
-static OPEN_FILES: Semaphore = Semaphore::const_new(128);
 
 pub struct Copy {
     pub source: Source,
@@ -47,7 +43,6 @@ impl Source {
 
     /// Reads the source to its end. Nothing is saved yet.
     async fn stage(&self, desk: &Desk, key: &Key) -> Result<Staged> {
-        let _open = OPEN_FILES.acquire().await?;
         Ok(match self {
             Self::Local { path, .. } => desk.user.stage_file(key, path).await?,
             Self::Standard => desk.user.stage(key, tokio::io::stdin()).await?,
