@@ -3,28 +3,44 @@
 use std::process::ExitCode;
 
 use clap::Parser;
-use keel_lab::{check, report};
+use keel_lab::commands::{audit, run, up};
+use keel_lab::{check, cluster, report};
+
+/// As in `keel`, so that the lab's servers are the ones that ship.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// Runs Keel under load and attack, and checks its promises.
 #[derive(Parser)]
 #[command(name = "keel-lab", version)]
 enum Command {
+    /// Start a cluster, load it, inject the faults, audit, stop, check and report.
+    Run(run::Args),
+    /// Start a cluster with its delays and faults, and run a command in which `keel` is one of its users.
+    Up(up::Args),
     /// Judge the history of a run against each promise.
     Check(check::Args),
     /// Print the figures of a run, and write report.json and report.html.
     Report(report::Args),
+    /// Start a run's servers again, as after a power cut, and read back every version that was saved.
+    Audit(audit::Args),
+    /// One server, for the commands above. The name is there to be seen in a list of processes.
+    #[command(hide = true)]
+    Serve { name: String },
 }
 
 fn main() -> ExitCode {
+    let succeeded = |()| ExitCode::SUCCESS;
     let result = match Command::parse() {
-        Command::Check(args) => check::command(&args),
-        Command::Report(args) => report::command(&args),
+        Command::Run(args) => run::command(&args).map(succeeded),
+        Command::Up(args) => up::command(&args),
+        Command::Check(args) => check::command(&args).map(succeeded),
+        Command::Report(args) => report::command(&args).map(succeeded),
+        Command::Audit(args) => audit::command(&args).map(succeeded),
+        Command::Serve { .. } => cluster::serve::command().map(succeeded),
     };
-    match result {
-        Ok(()) => ExitCode::SUCCESS,
-        Err(error) => {
-            eprintln!("keel-lab: {error:#}");
-            ExitCode::FAILURE
-        }
-    }
+    result.unwrap_or_else(|error| {
+        eprintln!("keel-lab: {error:#}");
+        ExitCode::FAILURE
+    })
 }

@@ -145,9 +145,14 @@ impl User {
         let rings = self.client.directory().rings_for(home, faults);
         let pick = usize::from(Hash::of_bytes(name.as_bytes()).0[0]).checked_rem(rings.len());
         let none = Error::Invalid(Invalid::Malformed("no ring has that home and that number of faults"));
-        let wanted =
-            Project::new(rings[pick.ok_or(none)?], name, home, faults, self.key(), keel_net::now().0);
+        let ring = rings[pick.ok_or(none)?];
+        self.found_project(Project::new(ring, name, home, faults, self.key(), keel_net::now().0)).await
+    }
+
+    /// As [`Self::create_project`], for a caller who chooses the ring and the id.
+    pub async fn found_project(&self, wanted: Project) -> Result<Project, Error> {
         wanted.check().map_err(Error::Invalid)?;
+        let (name, home, faults) = (wanted.name.clone(), wanted.home, wanted.faults);
 
         let record = Record::Project(wanted);
         let key = record.key();
@@ -159,7 +164,7 @@ impl User {
         // The claim raised our floor, so any age will do.
         let found = self.stat(&key, Pick::Latest, Recency::NEVER_BACKWARD).await?;
         self.client.learn(Records::of(&found.value));
-        let project = self.client.project(name).await?;
+        let project = self.client.project(&name).await?;
         if (project.owner, project.home, project.faults) != (self.key(), home, faults) {
             return Err(Error::NameTaken(project.name));
         }

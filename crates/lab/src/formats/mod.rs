@@ -2,6 +2,7 @@
 
 pub mod history;
 pub mod hosts;
+pub mod probe;
 pub mod run_info;
 pub mod topology;
 pub mod workload;

@@ -9,6 +9,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 
+use super::probe::{self, Probe};
 use super::topology::Topology;
 use super::workload::{FaultKind, Workload};
 
@@ -35,6 +36,8 @@ pub struct RunInfo {
     /// If it is empty, the report takes `start_us - due_us` from the history.
     pub lateness_us: Vec<i64>,
     pub spread: Vec<Spread>,
+    /// Halves of `spread`, which [`RunInfo::read_all`] joins.
+    pub probes: Vec<Probe>,
     /// What else the reader should know, such as a recovery before the audit.
     pub remarks: Vec<String>,
     /// Why the run proves nothing. The report adds faults that met no server, and attacks that never acted.
@@ -114,7 +117,9 @@ impl RunInfo {
     /// What all the machines of a run know, together.
     pub fn read_all(folders: &[PathBuf]) -> Result<Self> {
         let parts = folders.iter().filter_map(|folder| Self::read(folder).transpose());
-        Ok(parts.collect::<Result<Vec<_>>>()?.into_iter().reduce(Self::with).unwrap_or_default())
+        let mut all = parts.collect::<Result<Vec<_>>>()?.into_iter().reduce(Self::with).unwrap_or_default();
+        all.spread.extend(probe::join(&all.probes));
+        Ok(all)
     }
 
     fn with(mut self, other: Self) -> Self {
@@ -123,6 +128,7 @@ impl RunInfo {
         self.resources.extend(other.resources);
         self.lateness_us.extend(other.lateness_us);
         self.spread.extend(other.spread);
+        self.probes.extend(other.probes);
         self.remarks.extend(other.remarks);
         self.void.extend(other.void);
         for fault in other.faults {
@@ -142,7 +148,14 @@ impl RunInfo {
 
     pub fn write(&self, folder: &Path) -> Result<()> {
         let file = folder.join(FILE);
-        fs::write(&file, serde_json::to_vec(self)?)
-            .with_context(|| format!("cannot write {}", file.display()))
+        let (draft, bytes) = (file.with_extension("json.draft"), serde_json::to_vec(self)?);
+        // Whole or not at all, since an audit after a power cut needs it.
+        let replace = || {
+            fs::write(&draft, bytes)?;
+            fs::File::open(&draft)?.sync_all()?;
+            fs::rename(&draft, &file)?;
+            fs::File::open(folder)?.sync_all()
+        };
+        replace().with_context(|| format!("cannot write {}", file.display()))
     }
 }

@@ -1,0 +1,79 @@
+//! This machine's servers: real processes, and the faults that befall them.
+//!
+//! Kills, pauses and disk faults are done to a process from outside, in `process`. Attacks and cut-offs
+//! happen inside it, in [`serve`], which is told of them when it starts.
+
+mod disk;
+mod news;
+mod process;
+pub mod serve;
+mod tally;
+mod usage;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use anyhow::Result;
+use futures_util::future::try_join_all;
+use keel_proof::ServerId;
+use parking_lot::Mutex;
+
+pub use usage::Usage;
+
+use crate::clock::Clock;
+use crate::folder::RunFolder;
+use crate::formats::run_info::RunInfo;
+use crate::plan::{Plan, Wan};
+use crate::wan::Namespaces;
+use process::Process;
+use tally::Tally;
+
+/// Dropping it kills the servers. It must stay on the main thread, with whose end they end too.
+pub struct Cluster {
+    processes: Vec<Process>,
+    tally: Arc<Mutex<Tally>>,
+    _namespaces: Option<Namespaces>,
+}
+
+impl Cluster {
+    /// Starts nothing yet.
+    pub fn of(plan: &'static Plan, folder: &RunFolder) -> Result<Self> {
+        let netem = plan.setup.wan == Wan::Netem;
+        let namespaces = netem.then(|| Namespaces::shaped(&plan.setup.topology)).transpose()?;
+        let tally = Arc::new(Mutex::new(Tally::new(plan)));
+        let process = |seat| Process::new(plan, seat, folder, Arc::clone(&tally));
+        let processes = plan.local_servers().map(process).collect();
+        Ok(Self { processes, tally, _namespaces: namespaces })
+    }
+
+    /// Gives each server a new folder. It is done once: a voting key in a second log would lie.
+    pub fn found(&self) -> Result<()> {
+        self.processes.iter().try_for_each(Process::found)
+    }
+
+    /// Returns when all are listening.
+    pub async fn start(&mut self) -> Result<()> {
+        try_join_all(self.processes.iter_mut().map(Process::start)).await.map(drop)
+    }
+
+    /// Keeps the disks that `old_disk` goes back to.
+    pub async fn keep_old_disks(&self) -> Result<()> {
+        try_join_all(self.processes.iter().map(Process::keep_old_disk)).await.map(drop)
+    }
+
+    /// Carries out the faults, and returns after the last. Servers that are not running are started.
+    pub async fn suffer(&mut self, clock: Clock) -> Result<()> {
+        try_join_all(self.processes.iter_mut().map(|process| process.suffer(clock))).await.map(drop)
+    }
+
+    /// Adds what the servers told. `lies` are those that this machine's clients caught.
+    pub fn account(&self, lies: &BTreeMap<ServerId, u64>, info: &mut RunInfo) {
+        let disks = self.processes.iter().map(|process| (process.seat, process.disk_bytes()));
+        self.tally.lock().account(disks, lies, info);
+    }
+
+    /// Returns when all have ended.
+    pub async fn stop(mut self) -> Result<()> {
+        try_join_all(self.processes.iter_mut().map(Process::kill)).await.map(drop)
+    }
+}

@@ -1,0 +1,48 @@
+//! What passes between the lab and a server process that it started, as lines of JSON over pipes.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::PathBuf;
+
+use serde::{Deserialize, Serialize};
+
+use super::Usage;
+use crate::plan::Binding;
+use crate::wan::Reach;
+
+/// The first line to a server. A second gives `start_unix_us` if this one could not.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Briefing {
+    pub folder: PathBuf,
+    pub namespace: Option<String>,
+    pub reach: Reach,
+    pub attacks: Vec<Binding>,
+    /// Every server that mounts an attack of a kind that this one does, under whichever fault.
+    pub accomplices: BTreeSet<u32>,
+    pub start_unix_us: Option<i64>,
+}
+
+/// From a server. Times are from the start of the measured run.
+#[derive(Serialize, Deserialize)]
+pub(super) enum News {
+    Listening,
+    /// It began to vote in a view. `at` is `None` before the start was fixed.
+    View {
+        at: Option<i64>,
+        ring: u64,
+        epoch: u64,
+        view: u64,
+        leader: u32,
+    },
+    Sample(Sample),
+}
+
+/// What happened since the previous sample.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Sample {
+    pub at: i64,
+    pub usage: Usage,
+    /// By the index of the fault.
+    pub acted: BTreeMap<usize, u64>,
+    /// By the server that was caught.
+    pub caught: BTreeMap<u32, u64>,
+}

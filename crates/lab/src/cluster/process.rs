@@ -1,0 +1,231 @@
+//! One server, seen from outside: started, paused, killed, and started again on a changed disk.
+
+use std::collections::BTreeSet;
+use std::fs::File;
+use std::path::{Path, PathBuf};
+use std::process::Stdio;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail};
+use keel_proof::Role;
+use keel_server::{Config, Folder};
+use parking_lot::Mutex;
+use rustix::process::{Pid, Signal, kill_process};
+use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
+use tokio::process::{Child, ChildStdin, ChildStdout, Command};
+use tokio::sync::oneshot;
+use tokio::task::{JoinHandle, spawn_blocking};
+
+use super::disk;
+use super::news::{Briefing, News};
+use super::tally::Tally;
+use crate::clock::Clock;
+use crate::folder::RunFolder;
+use crate::formats::workload::FaultKind;
+use crate::plan::{Binding, Plan, Seat};
+use crate::wan::{self, Reach};
+
+/// For the threads of a paused process to come to rest.
+const SETTLING: Duration = Duration::from_millis(30);
+
+pub(super) struct Process {
+    pub seat: &'static Seat,
+    plan: &'static Plan,
+    folder: Folder,
+    log: PathBuf,
+    tally: Arc<Mutex<Tally>>,
+    start_unix_us: Option<i64>,
+    running: Option<Running>,
+}
+
+struct Running {
+    child: Child,
+    stdin: ChildStdin,
+    listener: JoinHandle<()>,
+}
+
+impl Process {
+    pub fn new(plan: &'static Plan, seat: &'static Seat, run: &RunFolder, tally: Arc<Mutex<Tally>>) -> Self {
+        let (folder, log) = (Folder::new(run.server(&seat.name)), run.log(&seat.name));
+        Self { seat, plan, folder, log, tally, start_unix_us: None, running: None }
+    }
+
+    pub fn found(&self) -> Result<()> {
+        let (setup, seat) = (&self.plan.setup, self.seat);
+        let mut config = Config {
+            listen: Some(seat.listen_address(setup)),
+            sign_ms: setup.workload.cluster.sign_ms.ceil() as u64,
+            sync_ms: setup.workload.cluster.sync_ms.ceil() as u64,
+            ..Config::default()
+        };
+        if let Some(bytes) = self.plan.cache_bytes.filter(|_| seat.role == Role::Secondary) {
+            config.cache_bytes = bytes;
+        }
+        self.folder.create(&seat.identity(setup), seat.voting(setup).as_ref())?;
+        self.folder.join(&self.plan.directory.founding, &config)?;
+        // So that the new folder itself outlives a power cut.
+        Ok(self
+            .folder
+            .path()
+            .ancestors()
+            .skip(1)
+            .take(2)
+            .try_for_each(|above| File::open(above)?.sync_all())?)
+    }
+
+    /// Returns when it is listening.
+    pub async fn start(&mut self) -> Result<()> {
+        self.spawn().await?.await.or_else(|_| bail!("{} did not start", self.seat.name))
+    }
+
+    /// The receiver hears when it is listening.
+    async fn spawn(&mut self) -> Result<oneshot::Receiver<()>> {
+        let log = File::options().create(true).append(true).open(&self.log)?;
+        let mut command = Command::new(std::env::current_exe()?);
+        command.args(["serve", &self.seat.name]).stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(log);
+        // In a group of its own, so that the terminal's Ctrl-C reaches only the lab.
+        let child = command.process_group(0).kill_on_drop(true).spawn();
+        let mut child = child.with_context(|| format!("cannot start {}", self.seat.name))?;
+        let (stdin, stdout) = child.stdin.take().zip(child.stdout.take()).expect("both are piped");
+
+        let (listening, heard) = oneshot::channel();
+        let listener =
+            tokio::spawn(listen(self.seat, self.log.clone(), stdout, self.tally.clone(), listening));
+        self.running = Some(Running { child, stdin, listener });
+        self.say(&self.briefing()).await;
+        Ok(heard)
+    }
+
+    fn briefing(&self) -> Briefing {
+        let attacks: Vec<Binding> = self.faults().filter(|fault| fault.kind.is_attack()).cloned().collect();
+        let alike = self.plan.faults.iter().filter(|fault| attacks.iter().any(|own| own.kind == fault.kind));
+        Briefing {
+            folder: self.folder.path().into(),
+            namespace: wan::namespace(self.plan, self.seat.site),
+            reach: Reach::of(self.plan, self.seat),
+            accomplices: alike.flat_map(|fault| fault.servers.iter().copied()).collect(),
+            attacks,
+            start_unix_us: self.start_unix_us,
+        }
+    }
+
+    /// If the process has died, its listener reports that.
+    async fn say(&mut self, line: &impl serde::Serialize) {
+        let line = serde_json::to_string(line).expect("a briefing can be encoded") + "\n";
+        if let Some(running) = &mut self.running {
+            let _ = running.stdin.write_all(line.as_bytes()).await;
+        }
+    }
+
+    pub async fn kill(&mut self) -> Result<()> {
+        let Some(mut running) = self.running.take() else { return Ok(()) };
+        running.listener.abort();
+        running.child.kill().await.with_context(|| format!("cannot kill {}", self.seat.name))
+    }
+
+    fn signal(&self, signal: Signal) -> Result<()> {
+        let id = self.running.as_ref().and_then(|running| Pid::from_raw(running.child.id()?.cast_signed()));
+        Ok(id.map_or(Ok(()), |id| kill_process(id, signal))?)
+    }
+
+    /// If a fault will want it. The copy is what a crash at this moment would have left.
+    pub async fn keep_old_disk(&self) -> Result<()> {
+        if self.faults().any(|fault| fault.kind == FaultKind::OldDisk) {
+            self.signal(Signal::STOP)?;
+            tokio::time::sleep(SETTLING).await;
+            self.on_disk(disk::keep_old).await?;
+            self.signal(Signal::CONT)?;
+        }
+        Ok(())
+    }
+
+    pub async fn suffer(&mut self, clock: Clock) -> Result<()> {
+        self.start_unix_us = Some(clock.start_unix_us);
+        self.say(&clock.start_unix_us).await;
+        let now = clock.now();
+        self.conform(now).await?;
+        let edges = self.faults().flat_map(|fault| [Some(fault.at), fault.until]).flatten();
+        for edge in edges.filter(|edge| *edge > now).collect::<BTreeSet<_>>() {
+            clock.reach(edge).await;
+            for fault in self.faults().filter(|fault| fault.at == edge && fault.changes_disk()) {
+                self.change_disk(fault).await?;
+            }
+            self.conform(edge).await?;
+        }
+        Ok(())
+    }
+
+    /// Makes it as dead, paused or alive as the faults that hold at this time say.
+    async fn conform(&mut self, time: i64) -> Result<()> {
+        let holds = |kind| self.faults().any(|fault| fault.kind == kind && fault.holds_at(time));
+        let (killed, paused) = (holds(FaultKind::Kill), holds(FaultKind::Pause));
+        if killed {
+            return self.kill().await;
+        }
+        if self.running.is_none() {
+            self.tally.lock().restarted(self.seat, time);
+            self.spawn().await?;
+        }
+        self.signal(if paused { Signal::STOP } else { Signal::CONT })
+    }
+
+    async fn change_disk(&mut self, fault: &'static Binding) -> Result<()> {
+        self.kill().await?;
+        let rng = self.plan.setup.rng("corruption", fault.index);
+        self.on_disk(move |data| match fault.kind {
+            FaultKind::OldDisk => disk::restore_old(data),
+            FaultKind::CorruptDisk => disk::corrupt(data, rng),
+            _ => disk::remove(data),
+        })
+        .await
+    }
+
+    async fn on_disk(
+        &self,
+        change: impl FnOnce(&Path) -> std::io::Result<()> + Send + 'static,
+    ) -> Result<()> {
+        let data = self.folder.data();
+        let changed = spawn_blocking(move || change(&data)).await?;
+        changed.with_context(|| format!("cannot change the disk of {}", self.seat.name))
+    }
+
+    pub fn disk_bytes(&self) -> u64 {
+        disk::bytes(&self.folder.data())
+    }
+
+    fn faults(&self) -> impl Iterator<Item = &'static Binding> + use<> {
+        let id = self.seat.id;
+        self.plan.faults.iter().filter(move |fault| fault.takes(id))
+    }
+}
+
+/// It is aborted before the lab kills the process, so an end that it sees is the server's own.
+async fn listen(
+    seat: &'static Seat,
+    log: PathBuf,
+    stdout: ChildStdout,
+    tally: Arc<Mutex<Tally>>,
+    listening: oneshot::Sender<()>,
+) {
+    let (mut lines, mut listening) = (BufReader::new(stdout).lines(), Some(listening));
+    while let Ok(Some(line)) = lines.next_line().await {
+        match serde_json::from_str(&line) {
+            Ok(News::Listening) => drop(listening.take().map(|listening| listening.send(()))),
+            Ok(news) => tally.lock().hear(seat, news),
+            Err(_) => eprintln!("{}: {line}", seat.name),
+        }
+    }
+    let why = format!("{} stopped by itself: {} (see {})", seat.name, last_words(&log), log.display());
+    eprintln!("{why}");
+    tally.lock().crashes.push(why);
+}
+
+/// Its panic, or else the end of its log.
+fn last_words(log: &Path) -> String {
+    let text = std::fs::read_to_string(log).unwrap_or_default();
+    let lines: Vec<&str> = text.lines().collect();
+    let panic = lines.iter().rposition(|line| line.contains("panicked at"));
+    let first = panic.unwrap_or(lines.len().saturating_sub(1));
+    lines[first..lines.len().min(first + 2)].join(" ")
+}

@@ -1,0 +1,155 @@
+//! One server process: the code of `keel serve`, with the wide area and the adversary hooked in.
+//!
+//! It never outlives the lab that started it, even if that is killed while this is paused.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io::{self, Write};
+use std::sync::{Arc, OnceLock};
+use std::thread;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use keel_adversary::{Adversary, Attack, Campaign, Tally};
+use keel_machine::{Notice, Peer};
+use keel_proof::{ServerId, Time};
+use keel_server::{Counters, Folder, Hooks, Server};
+use parking_lot::Mutex;
+use rustix::process::{Signal, set_parent_process_death_signal};
+
+use super::Usage;
+use super::news::{Briefing, News, Sample};
+use crate::clock::{Clock, SECOND, duration};
+use crate::formats::workload::FaultKind;
+use crate::plan::Binding;
+use crate::wan::{self, Builtin};
+
+const SAMPLE_US: i64 = SECOND / 2;
+
+/// For a `slow_feed` that names no delay.
+const SLOW_FEED: Duration = Duration::from_secs(2);
+
+/// The lab's part of the process.
+#[derive(Default)]
+struct Insider {
+    clock: Arc<OnceLock<Clock>>,
+    adversary: Adversary,
+    attacks: Vec<Binding>,
+    accomplices: BTreeSet<u32>,
+    /// By fault, with the count that was last told.
+    tallies: Mutex<Vec<(usize, Tally, u64)>>,
+    caught: Mutex<BTreeMap<u32, u64>>,
+}
+
+pub fn command() -> Result<()> {
+    set_parent_process_death_signal(Some(Signal::KILL))?;
+    keel_server::log_to_stderr();
+    let Briefing { folder, namespace, reach, attacks, accomplices, start_unix_us } = hear()?;
+    namespace.as_deref().map_or(Ok(()), wan::enter)?;
+
+    let insider = Arc::new(Insider { attacks, accomplices, ..Insider::default() });
+    if let Some(start) = start_unix_us {
+        insider.begin(start);
+    }
+    let mut hooks = insider.hooks();
+    if !reach.is_direct() {
+        hooks.wan = Some(Arc::new(Builtin { reach, clock: Arc::clone(&insider.clock) }));
+    }
+    let server = Server::start(&Folder::new(folder), hooks)?;
+    tell(&News::Listening);
+
+    let counters = server.counters();
+    thread::spawn(move || {
+        if start_unix_us.is_none() {
+            insider.begin(hear().unwrap_or_else(|_| std::process::exit(1)));
+        }
+        insider.keep_telling(&counters);
+    });
+    Err(server.wait().into())
+}
+
+fn hear<T: serde::de::DeserializeOwned>() -> Result<T> {
+    let line = io::stdin().lines().next().context("this command is for the lab's own use")??;
+    Ok(serde_json::from_str(&line)?)
+}
+
+fn tell(news: &News) {
+    let line = serde_json::to_string(news).expect("news can be encoded");
+    if writeln!(io::stdout(), "{line}").is_err() {
+        std::process::exit(1);
+    }
+}
+
+impl Insider {
+    fn hooks(self: &Arc<Self>) -> Hooks {
+        let (observer, adversary) = (Arc::clone(self), self.adversary.clone());
+        let mut hooks =
+            Hooks { observe: Some(Arc::new(move |notice| observer.observe(notice))), ..Hooks::default() };
+        if !self.attacks.is_empty() {
+            hooks.wrap =
+                Some(Box::new(move |part, context, _, honest| adversary.wrap(part, context, honest)));
+        }
+        hooks
+    }
+
+    fn begin(&self, start_unix_us: i64) {
+        let time = |at: i64| Time((start_unix_us + at).cast_unsigned());
+        for fault in &self.attacks {
+            let tally = self.adversary.plan(Campaign {
+                attack: attack(fault),
+                window: time(fault.at)..fault.until.map_or(Time(u64::MAX), time),
+                accomplices: self.accomplices.iter().copied().map(ServerId).collect(),
+            });
+            self.tallies.lock().push((fault.index, tally, 0));
+        }
+        self.clock.get_or_init(|| Clock::starting_at(start_unix_us));
+    }
+
+    fn observe(&self, notice: &Notice) {
+        match notice {
+            Notice::Misbehaved { peer: Peer::Server(liar), .. } => {
+                *self.caught.lock().entry(liar.0).or_default() += 1;
+            }
+            Notice::View { ring, epoch, view, leader } => {
+                let at = self.clock.get().map(Clock::now);
+                tell(&News::View { at, ring: ring.0, epoch: epoch.0, view: view.0, leader: leader.0 });
+            }
+            _ => {}
+        }
+    }
+
+    /// Samples fall on the half seconds of the run's clock, so that none straddles its start.
+    fn keep_telling(&self, counters: &Counters) {
+        let clock = self.clock.wait();
+        let usage = || Usage::now(counters.snapshot().get("bytes_sent").copied().unwrap_or(0));
+        let news = |(fault, tally, told): &mut (usize, Tally, u64)| {
+            let acted = tally.acted();
+            (*fault, acted - std::mem::replace(told, acted))
+        };
+        let mut before = usage();
+        loop {
+            let at = (clock.now().div_euclid(SAMPLE_US) + 1) * SAMPLE_US;
+            thread::sleep(duration(at - clock.now()));
+            let now = usage();
+            let acted = self.tallies.lock().iter_mut().map(news).collect();
+            let caught = std::mem::take(&mut *self.caught.lock());
+            tell(&News::Sample(Sample { at, usage: now.since(before), acted, caught }));
+            before = now;
+        }
+    }
+}
+
+fn attack(fault: &Binding) -> Attack {
+    let delay = fault.delay_ms.map(|ms| Duration::from_secs_f64(ms / 1e3));
+    match fault.kind {
+        FaultKind::Silent => Attack::Silent,
+        FaultKind::Lie => Attack::Lie,
+        FaultKind::Equivocate => Attack::Equivocate,
+        FaultKind::ReplayOld => Attack::ReplayOld,
+        FaultKind::SlowLeader => Attack::SlowLeader { delay },
+        FaultKind::Censor => Attack::Censor,
+        FaultKind::Starve => Attack::Starve,
+        FaultKind::FalseBusy => Attack::FalseBusy,
+        FaultKind::SlowFeed => Attack::SlowFeed { delay: delay.unwrap_or(SLOW_FEED) },
+        kind => unreachable!("{kind} is no attack"),
+    }
+}

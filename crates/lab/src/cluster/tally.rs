@@ -1,0 +1,151 @@
+//! Adds up what this machine's servers tell, for `run.json`.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use keel_proof::{Role, ServerId};
+
+use super::news::{News, Sample};
+use crate::clock::seconds;
+use crate::formats::run_info::{BoundFault, LeaderChange, Resources, RunInfo};
+use crate::plan::{Binding, Plan, Seat};
+
+pub(super) struct Tally {
+    plan: &'static Plan,
+    pub crashes: Vec<String>,
+    resources: BTreeMap<ServerId, Resources>,
+    /// By fault.
+    acted: BTreeMap<usize, u64>,
+    /// By the server that was caught.
+    caught: BTreeMap<u32, u64>,
+    /// By ring: its newest view, and who leads that.
+    views: BTreeMap<u64, (u64, u32)>,
+    changes: Vec<Change>,
+    returns: Vec<Return>,
+}
+
+struct Change {
+    record: LeaderChange,
+    from: u32,
+    to: u32,
+}
+
+/// A primary that was started again, on its way back to voting.
+struct Return {
+    seat: &'static Seat,
+    started: i64,
+    /// The rings in which it has not voted since.
+    absent: BTreeSet<u64>,
+    last_joined: i64,
+}
+
+impl Tally {
+    pub fn new(plan: &'static Plan) -> Self {
+        let first_views = plan.directory.rings.iter().map(|(id, ring)| (id.0, (0, ring.members[0].server.0)));
+        let (crashes, resources, acted, caught, changes, returns) = Default::default();
+        Self { plan, views: first_views.collect(), crashes, resources, acted, caught, changes, returns }
+    }
+
+    pub fn restarted(&mut self, seat: &'static Seat, started: i64) {
+        if seat.role == Role::Primary {
+            let rings = self.plan.directory.rings.values().filter(|ring| ring.member(seat.id).is_ok());
+            let absent = rings.map(|ring| ring.ring.0).collect();
+            self.returns.push(Return { seat, started, absent, last_joined: started });
+        }
+    }
+
+    pub fn hear(&mut self, from: &Seat, news: News) {
+        match news {
+            News::Listening => {}
+            News::Sample(sample) => self.add(from, sample),
+            News::View { at, ring, epoch, view, leader } => {
+                let newest = self.views.entry(ring).or_insert((view, leader));
+                let before =
+                    if view > newest.0 { std::mem::replace(newest, (view, leader)).1 } else { leader };
+                let Some(at_us) = at else { return };
+                if before != leader {
+                    let record = LeaderChange { at_us, ring, epoch, view, leader: self.name(leader) };
+                    self.changes.push(Change { record, from: before, to: leader });
+                }
+                if let Some(back) = self.returns.iter_mut().rfind(|back| back.seat.id == from.id)
+                    && back.absent.remove(&ring)
+                {
+                    back.last_joined = at_us;
+                }
+            }
+        }
+    }
+
+    fn add(&mut self, from: &Seat, sample: Sample) {
+        if 0 < sample.at && sample.at <= self.plan.duration_us() {
+            sample.usage.add_to(self.resources.entry(from.id).or_default());
+        }
+        sample.acted.into_iter().for_each(|(fault, count)| *self.acted.entry(fault).or_default() += count);
+        sample.caught.into_iter().for_each(|(liar, count)| *self.caught.entry(liar).or_default() += count);
+    }
+
+    pub fn account<'a>(
+        &self,
+        disks: impl Iterator<Item = (&'a Seat, u64)>,
+        lies: &BTreeMap<ServerId, u64>,
+        info: &mut RunInfo,
+    ) {
+        for (seat, disk_bytes) in disks {
+            let role = if seat.role == Role::Primary { "primary" } else { "secondary" }.into();
+            let used = self.resources.get(&seat.id).cloned().unwrap_or_default();
+            info.resources.push(Resources { name: seat.name.clone(), role, disk_bytes, ..used });
+        }
+        info.faults = self.plan.faults.iter().map(|fault| self.bound(fault, lies)).collect();
+        info.leader_changes = self.changes.iter().map(|change| change.record.clone()).collect();
+        info.remarks.extend(self.returns.iter().map(Return::remark));
+        info.remarks.extend(self.false_alarms(lies));
+        info.void.extend(self.crashes.iter().cloned());
+    }
+
+    /// A server that mounts no attack should never be taken for a liar.
+    fn false_alarms(&self, lies: &BTreeMap<ServerId, u64>) -> impl Iterator<Item = String> {
+        let attacks = |seat: &Seat| self.plan.faults.iter().any(|f| f.kind.is_attack() && f.takes(seat.id));
+        self.plan.servers.iter().filter(move |seat| !attacks(seat)).filter_map(|seat| {
+            let count = self.caught.get(&seat.id.0).unwrap_or(&0) + lies.get(&seat.id).unwrap_or(&0);
+            (count > 0)
+                .then(|| format!("{} mounted no attack, yet was taken for a liar {count} times", seat.name))
+        })
+    }
+
+    fn bound(&self, fault: &Binding, lies: &BTreeMap<ServerId, u64>) -> BoundFault {
+        let is_local = |server: u32| self.plan.local_servers().any(|seat| seat.id.0 == server);
+        let rejected = fault.servers.iter().flat_map(|id| [self.caught.get(id), lies.get(&ServerId(*id))]);
+        // Only the new leader's machine counts a change, so that it is counted once.
+        let deposed = self.changes.iter().filter(|change| {
+            fault.holds_at(change.record.at_us) && fault.servers.contains(&change.from) && is_local(change.to)
+        });
+        let caught = rejected.flatten().sum::<u64>() + deposed.count() as u64;
+        BoundFault {
+            index: fault.index,
+            kind: fault.kind,
+            servers: fault.servers.iter().map(|id| self.name(*id)).collect(),
+            site: fault.site.map(|site| self.plan.site_name(site).into()),
+            at_us: fault.at,
+            until_us: fault.until,
+            acted: self.acted.get(&fault.index).copied().unwrap_or(0),
+            caught: if fault.kind.is_attack() { caught } else { 0 },
+        }
+    }
+
+    fn name(&self, server: u32) -> String {
+        self.plan.servers.get(server as usize).map_or_else(|| server.to_string(), |seat| seat.name.clone())
+    }
+}
+
+impl Return {
+    fn remark(&self) -> String {
+        let start = format!("{} was started again at {:.1} s", self.seat.name, seconds(self.started));
+        if self.absent.is_empty() {
+            format!(
+                "{start}, and voted in all its rings {:.1} s later",
+                seconds(self.last_joined - self.started)
+            )
+        } else {
+            format!("{start}, and never voted again in rings {:?}", self.absent)
+        }
+    }
+}

@@ -1,0 +1,34 @@
+//! What this process has used.
+
+use rustix::time::{ClockId, clock_gettime};
+use serde::{Deserialize, Serialize};
+
+use crate::formats::run_info::Resources;
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Usage {
+    cpu_s: f64,
+    memory_bytes: u64,
+    sent_bytes: u64,
+}
+
+impl Usage {
+    pub fn now(sent_bytes: u64) -> Self {
+        let cpu = clock_gettime(ClockId::ProcessCPUTime);
+        let statm = std::fs::read_to_string("/proc/self/statm").unwrap_or_default();
+        let pages: u64 = statm.split(' ').nth(1).and_then(|resident| resident.parse().ok()).unwrap_or(0);
+        let memory_bytes = pages * rustix::param::page_size() as u64;
+        Self { cpu_s: cpu.tv_sec as f64 + cpu.tv_nsec as f64 / 1e9, memory_bytes, sent_bytes }
+    }
+
+    /// Memory is the present figure.
+    pub fn since(self, earlier: Self) -> Self {
+        Self { cpu_s: self.cpu_s - earlier.cpu_s, sent_bytes: self.sent_bytes - earlier.sent_bytes, ..self }
+    }
+
+    pub fn add_to(self, total: &mut Resources) {
+        total.cpu_s += self.cpu_s;
+        total.sent_bytes += self.sent_bytes;
+        total.peak_memory_bytes = total.peak_memory_bytes.max(self.memory_bytes);
+    }
+}

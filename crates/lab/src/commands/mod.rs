@@ -1,0 +1,85 @@
+//! The commands that start servers, and the arguments that they share.
+
+pub mod audit;
+pub mod run;
+pub mod up;
+
+use std::fs;
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, bail};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use tokio::signal::unix::{SignalKind, signal};
+
+use crate::formats::hosts::{Host, HostRole};
+use crate::formats::topology::Topology;
+use crate::formats::workload::Workload;
+use crate::plan::{Setup, Sharing, Wan};
+
+/// Clear of the ports that `--hosts` uses, and of the ephemeral ones.
+const FIRST_LOCAL_PORT: u16 = 20_000;
+
+#[derive(Debug, clap::Args)]
+struct ClusterArgs {
+    /// Workload files. Later values win, and their lists of traffic and faults add up.
+    files: Vec<PathBuf>,
+    /// The sites and their round trips [default: the eight of tidewater.toml]
+    #[arg(long, value_name = "FILE")]
+    topology: Option<PathBuf>,
+    /// One more line of workload, after the files, such as duration_s=20 or cluster.sync_ms=5.
+    #[arg(long, value_name = "KEY=VALUE")]
+    set: Vec<String>,
+    /// What delays the links between sites.
+    #[arg(long, value_enum, default_value_t)]
+    wan: Wan,
+}
+
+impl ClusterArgs {
+    /// For this machine alone.
+    fn setup(&self) -> Result<Setup> {
+        let topology = self.topology.as_deref().map_or_else(|| Ok(Topology::tidewater()), Topology::load)?;
+        let mut texts = Vec::new();
+        for file in &self.files {
+            let name = file.display().to_string();
+            texts.push((fs::read_to_string(file).with_context(|| format!("cannot read {name}"))?, name));
+        }
+        texts.extend(self.set.iter().map(|line| (line.clone(), format!("--set {line}"))));
+        let workload = Workload::parse(texts.iter().map(|(text, name)| (&name[..], &text[..])), &topology)?;
+        Ok(Setup {
+            topology: topology.scaled(workload.cluster.delay_scale),
+            workload,
+            wan: self.wan,
+            sharing: Sharing::Lab,
+            hosts: vec![Host { name: "local".into(), address: own_loopback(), site: 0, role: HostRole::All }],
+            me: 0,
+            first_port: FIRST_LOCAL_PORT,
+            start_unix_us: None,
+            demo_site: None,
+            data: None,
+        })
+    }
+}
+
+/// All of 127/8 is this machine. An address made from the process id is one that no other lab has.
+fn own_loopback() -> String {
+    let [_, high, middle, low] = std::process::id().to_be_bytes();
+    format!("127.{}.{middle}.{low}", 128 | high)
+}
+
+/// Runs `work` on this thread. A signal drops it, which ends its servers and removes its namespaces.
+fn until_signal<T>(work: impl Future<Output = Result<T>>) -> Result<T> {
+    let files = getrlimit(Resource::Nofile);
+    setrlimit(Resource::Nofile, Rlimit { current: files.maximum, ..files })?;
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let outcome = runtime.block_on(async {
+        let (mut interrupt, mut terminate) =
+            (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
+        tokio::select! {
+            outcome = work => outcome,
+            _ = interrupt.recv() => bail!("interrupted"),
+            _ = terminate.recv() => bail!("terminated"),
+        }
+    });
+    runtime.shutdown_background();
+    outcome
+}

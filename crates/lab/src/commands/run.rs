@@ -1,0 +1,188 @@
+//! `keel-lab run`: start, preload, load and faults, audit, stop, check, report.
+
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use tokio::task::spawn_blocking;
+
+use super::{ClusterArgs, until_signal};
+use crate::clock::{Clock, SECOND, micros, seconds, unix_us};
+use crate::cluster::Cluster;
+use crate::folder::RunFolder;
+use crate::formats::hosts;
+use crate::formats::run_info::RunInfo;
+use crate::load::{Load, audit, preload, roll_call, saved};
+use crate::plan::{Plan, Setup, Sharing, Wan};
+use crate::{check, report, wan};
+
+/// Between fixing the start and the first operation.
+const LEAD_US: i64 = SECOND / 2;
+
+/// With an agreed start, the preload must be over this long before the warm-up.
+const MARGIN_US: i64 = 3 * SECOND;
+
+#[derive(Debug, clap::Args)]
+#[command(mut_arg("files", |files| files.required(true)))]
+pub struct Args {
+    #[command(flatten)]
+    cluster: ClusterArgs,
+    /// The folder for the history, the logs and the report. An earlier run in it is replaced.
+    #[arg(long, value_name = "FOLDER", default_value = "run")]
+    out: PathBuf,
+    /// Multiplies the rate of every stream.
+    #[arg(long, value_name = "FACTOR", default_value_t = 1.0)]
+    load: f64,
+    /// Who shares connections and checked certificates.
+    #[arg(long, value_enum, default_value_t)]
+    sharing: Sharing,
+    /// Keep the servers' folders under this one, and not with the history.
+    #[arg(long, value_name = "FOLDER")]
+    data: Option<PathBuf>,
+    /// Remove the servers' folders at the end. The run then cannot be audited again.
+    #[arg(long)]
+    remove_data: bool,
+    /// A line for each machine: name, address, site and role (primary, secondary, users or all).
+    #[arg(long, value_name = "FILE", requires_all = ["me", "start_at"], help_heading = "Several machines")]
+    hosts: Option<PathBuf>,
+    /// This machine's name in that file.
+    #[arg(long, value_name = "NAME", requires = "hosts", help_heading = "Several machines")]
+    me: Option<String>,
+    /// When the measured run begins. Leave time for the preload and the warm-up.
+    #[arg(long, value_name = "UNIX_TIME", requires = "hosts", help_heading = "Several machines")]
+    start_at: Option<f64>,
+    /// Server n listens on this port plus n.
+    #[arg(long, value_name = "PORT", default_value_t = 10_000, help_heading = "Several machines")]
+    first_port: u16,
+    /// The longest that the servers wait for other machines to finish their audits.
+    #[arg(long, value_name = "SECONDS", default_value_t = 180, help_heading = "Several machines")]
+    linger_s: u64,
+}
+
+pub fn command(args: &Args) -> Result<()> {
+    let plan = Plan::of(args.setup()?)?;
+    let resumed = is_under_way(&args.out, &plan.setup);
+    let folder = if resumed { RunFolder::open } else { RunFolder::create }(&args.out, &plan.setup)?;
+    let outcome = until_signal(conduct(plan, &folder, resumed, Duration::from_secs(args.linger_s)));
+    if args.remove_data {
+        folder.remove_servers()?;
+    }
+    let void = outcome?;
+    if plan.setup.hosts.len() > 1 {
+        eprintln!("done: gather every machine's folder, and give them all to `keel-lab check` and `report`");
+        ensure!(void.is_empty(), "the run is void: {}", void.join("; "));
+        return Ok(());
+    }
+    let folders = vec![args.out.clone()];
+    let checked = check::command(&check::Args { folders: folders.clone(), ..check::Args::default() });
+    checked.and(report::command(&report::Args { folders, ..report::Args::default() }))
+}
+
+impl Args {
+    fn setup(&self) -> Result<Setup> {
+        let mut setup = self.cluster.setup()?;
+        ensure!(self.load.is_finite() && self.load >= 0.0, "--load must be 0 or more");
+        setup.workload.traffic.iter_mut().for_each(|stream| stream.per_s *= self.load);
+        setup.sharing = self.sharing;
+        setup.data = self.data.as_deref().map(std::path::absolute).transpose()?;
+        if let (Some(file), Some(me)) = (&self.hosts, &self.me) {
+            ensure!(
+                setup.wan != Wan::Netem,
+                "--wan netem is for one machine; shape the links, and use --wan none"
+            );
+            setup.hosts = hosts::load(file, &setup.topology)?;
+            let place = setup.hosts.iter().position(|host| host.name == *me);
+            setup.me = place.with_context(|| format!("{}: no machine is named {me}", file.display()))?;
+            (setup.first_port, setup.start_unix_us) = (self.first_port, self.start_at.map(micros));
+        }
+        Ok(setup)
+    }
+}
+
+/// Whether this machine has been in this very run before, as when it comes back from a power cut.
+fn is_under_way(out: &Path, setup: &Setup) -> bool {
+    setup.start_unix_us.is_some() && RunFolder::setup(out).is_ok_and(|earlier| earlier == *setup)
+}
+
+/// Gives the reasons why the run is void, as far as this machine knows.
+async fn conduct(
+    plan: &'static Plan,
+    folder: &RunFolder,
+    resumed: bool,
+    linger: Duration,
+) -> Result<Vec<String>> {
+    let mut cluster = Cluster::of(plan, folder)?;
+    let mut info = describe(plan);
+    if resumed {
+        saved::mend(folder.root())?;
+        info.remarks.push(format!("{} was started again on its old folders", info.machine));
+    } else {
+        prepare(plan, folder, &mut cluster).await?;
+    }
+    let load = Load::connect(plan, folder).await?;
+    let clock =
+        Clock::starting_at(plan.setup.start_unix_us.unwrap_or(unix_us() + LEAD_US + plan.warmup_us()));
+    let late = clock.now() + plan.warmup_us();
+    if late > 0 && !resumed {
+        info.void.push(format!("{} was ready {:.1} s too late for --start-at", info.machine, seconds(late)));
+    }
+    info.start_unix_us = clock.start_unix_us;
+    info.write(folder.root())?;
+
+    eprintln!("the measured run begins in {:.1} s", seconds(-clock.now()));
+    let (findings, echoes, (), ()) = tokio::try_join!(
+        load.play(clock),
+        wan::echoes(plan, clock),
+        cluster.suffer(clock),
+        date_preload(folder, clock),
+    )?;
+    clock.reach(plan.calm_us()).await;
+    (info.echoes, info.probes, info.lateness_us) = (echoes, findings.probes, findings.lateness_us);
+    info.resources.extend(findings.resources);
+
+    let folders = [folder.root().to_owned()];
+    let saved = spawn_blocking(move || saved::read(plan, &folders)).await??;
+    let audited = audit::run(plan, folder, saved, clock).await?;
+    info.remarks.extend(audited.remarks);
+    roll_call::answer(plan, audited.round, linger).await?;
+    cluster.account(&findings.lies, &mut info);
+    info.write(folder.root())?;
+    cluster.stop().await?;
+    Ok(info.void)
+}
+
+async fn prepare(plan: &'static Plan, folder: &RunFolder, cluster: &mut Cluster) -> Result<()> {
+    let began = Instant::now();
+    eprintln!("starting {} of {} servers", plan.local_servers().count(), plan.servers.len());
+    cluster.found()?;
+    cluster.start().await?;
+    tokio::try_join!(preload::run(plan, folder), roll_call::create(plan))?;
+    eprintln!("started and preloaded in {:.1} s", began.elapsed().as_secs_f64());
+    if let Some(start) = plan.setup.start_unix_us.filter(|_| plan.has_old_disks()) {
+        Clock::starting_at(start).reach(-plan.warmup_us() - MARGIN_US).await;
+    }
+    cluster.keep_old_disks().await
+}
+
+async fn date_preload(folder: &RunFolder, clock: Clock) -> Result<()> {
+    let (undated, history) = (folder.undated_preload(), folder.root().join("history-preload.jsonl"));
+    if undated.exists() {
+        spawn_blocking(move || preload::date(&undated, &history, clock.start_unix_us)).await??;
+    }
+    Ok(())
+}
+
+fn describe(plan: &Plan) -> RunInfo {
+    let setup = &plan.setup;
+    let beyond = "a site's labs shared checked certificates, where the contract lets only a lab's users";
+    RunInfo {
+        command: std::env::args().collect::<Vec<_>>().join(" "),
+        machine: setup.hosts[setup.me].name.clone(),
+        cores: std::thread::available_parallelism().map_or(1, usize::from),
+        wan: setup.wan.to_string(),
+        workload: Some(setup.workload.clone()),
+        topology: Some(setup.topology.clone()),
+        remarks: (setup.sharing == Sharing::Site).then(|| beyond.into()).into_iter().collect(),
+        ..RunInfo::default()
+    }
+}

@@ -1,0 +1,85 @@
+//! `keel-lab up`: the cluster, its delays and its faults, with a command of yours in place of the load.
+
+use std::os::unix::process::ExitStatusExt;
+use std::path::PathBuf;
+use std::process::{ExitCode, ExitStatus};
+
+use anyhow::{Context, Result};
+
+use super::{ClusterArgs, until_signal};
+use crate::clock::{Clock, SECOND, unix_us};
+use crate::cluster::Cluster;
+use crate::folder::RunFolder;
+use crate::formats::run_info::RunInfo;
+use crate::load::preload;
+use crate::plan::Plan;
+use crate::shell;
+
+/// Before and after 0 s, so that the faults which begin then are in force when the command starts.
+const LEAD_US: i64 = SECOND / 10;
+
+#[derive(Debug, clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    cluster: ClusterArgs,
+    /// Where the user is, and the home of the project `demo`.
+    #[arg(long, value_name = "NAME")]
+    site: String,
+    /// Keep the servers' folders and logs here [default: a temporary folder]
+    #[arg(long, value_name = "FOLDER")]
+    out: Option<PathBuf>,
+    /// What to run. The faults are timed from its start.
+    #[arg(last = true, required = true)]
+    command: Vec<String>,
+}
+
+/// Gives the command's own exit code.
+pub fn command(args: &Args) -> Result<ExitCode> {
+    let mut setup = args.cluster.setup()?;
+    let sites = setup.topology.sites.join(", ");
+    let site = setup.topology.site(&args.site).with_context(|| format!("--site must be one of {sites}"))?;
+    let workload = &mut setup.workload;
+    (workload.users, workload.projects, workload.files, workload.cache_share) = (1, 1, 0, None);
+    workload.traffic.clear();
+    setup.demo_site = Some(site);
+
+    let plan = Plan::of(setup)?;
+    let temporary = tempfile::Builder::new().prefix("keel-lab-").tempdir()?;
+    let folder = RunFolder::create(args.out.as_deref().unwrap_or(temporary.path()), &plan.setup)?;
+    let status = until_signal(host(plan, &folder, site, &args.command))?;
+    // As a shell tells of a signal.
+    Ok(ExitCode::from(status.code().or(status.signal().map(|signal| 128 + signal)).unwrap_or(1) as u8))
+}
+
+async fn host(plan: &'static Plan, folder: &RunFolder, site: usize, words: &[String]) -> Result<ExitStatus> {
+    let mut cluster = Cluster::of(plan, folder)?;
+    cluster.found()?;
+    cluster.start().await?;
+    preload::run(plan, folder).await?;
+    cluster.keep_old_disks().await?;
+    eprintln!(
+        "{} servers are up; `keel` is at {}, the home of `demo`",
+        plan.servers.len(),
+        plan.site_name(site)
+    );
+
+    let mut command =
+        shell::command(plan, &folder.profile("user"), &plan.people.projects[0].owner, site, words)?;
+    let clock = Clock::starting_at(unix_us() + LEAD_US);
+    let work = async {
+        clock.reach(LEAD_US).await;
+        command.status().await.with_context(|| format!("cannot run {}", words[0]))
+    };
+    let status = tokio::select! {
+        status = work => status?,
+        Err(error) = cluster.suffer(clock) => return Err(error),
+    };
+
+    let mut info = RunInfo::default();
+    cluster.account(&Default::default(), &mut info);
+    for fault in info.faults.iter().filter(|fault| fault.kind.is_attack()) {
+        eprintln!("{} by {} acted {} times", fault.kind, fault.servers.join(", "), fault.acted);
+    }
+    cluster.stop().await?;
+    Ok(status)
+}

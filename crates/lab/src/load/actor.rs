@@ -1,0 +1,215 @@
+//! One client of the history. It carries out an operation, checks the answer, and fills in its line.
+//!
+//! A line reads `unknown` or `failed` until an answer comes, and is written when it is dropped. So an
+//! operation that is cut short, by its deadline or by the death of its site, is recorded truly.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use keel_client::{Error, File, Pick, Prepared, Recency, User, WHOLE};
+use keel_proof::{Condition, Hash, Key, Listed, VersionNumber};
+
+use super::content::Recipe;
+use super::recorder::Pen;
+use crate::clock::{Clock, duration};
+use crate::formats::history::{Name, Op, Outcome, Phase, Record, ShortHash};
+use crate::plan::{FileId, Plan};
+
+const UPDATE_DEADLINE: Duration = Duration::from_secs(30);
+const READ_DEADLINE: Duration = Duration::from_secs(10);
+
+/// Every 5 MB adds a second to a deadline.
+const BYTES_PER_US: u64 = 5;
+
+const PAGE_NAMES: u32 = 100;
+
+/// What sort of client, for the sake of a number that no other client of the run has.
+#[derive(Clone, Copy)]
+pub(super) enum Cast {
+    User,
+    Preloader,
+    Watcher,
+    Auditor,
+}
+
+pub(super) struct Actor {
+    pub plan: &'static Plan,
+    pub user: User,
+    pub number: i64,
+    pub pen: Pen,
+    pub site: usize,
+}
+
+/// When and why an operation is made.
+#[derive(Clone, Copy)]
+pub(super) struct Occasion {
+    pub clock: Clock,
+    pub phase: Phase,
+    pub stream: Option<usize>,
+    pub due: i64,
+}
+
+/// One operation under way.
+pub(super) struct Line<'a> {
+    pub record: Record<'static>,
+    actor: &'a Actor,
+    clock: Clock,
+    file: FileId,
+    key: Key,
+    patience: Duration,
+    end: Option<i64>,
+}
+
+impl Cast {
+    /// `life` counts the earlier histories of its kind. In the first, users have their own numbers.
+    pub fn number(self, plan: &Plan, life: usize, index: usize) -> i64 {
+        let machine = if matches!(self, Self::Auditor) { plan.setup.me } else { 0 };
+        (((life * plan.setup.hosts.len() + machine) * 10 + self as usize) * 100_000_000 + index) as i64
+    }
+}
+
+impl Actor {
+    /// `bytes` is how much content it is expected to move.
+    pub fn begin(&self, op: Op, file: FileId, bytes: u64, occasion: Occasion) -> Line<'_> {
+        let (plan, Occasion { clock, phase, stream, due }) = (self.plan, occasion);
+        let (project, path) = (&plan.people.projects[file.project as usize], file.path());
+        let record = Record {
+            phase,
+            op,
+            stream: stream.map(|stream| stream as i64),
+            user: Name::Number(self.number),
+            site: plan.site_name(self.site).into(),
+            project: project.name.as_str().into(),
+            home: plan.site_name(project.home).into(),
+            f: plan.setup.workload.faults_tolerated as u8,
+            path: path.clone().into(),
+            due_us: due,
+            start_us: clock.now(),
+            outcome: if op.is_update() { Outcome::Unknown } else { Outcome::Failed },
+            ..Record::default()
+        };
+        let deadline = if op.is_update() { UPDATE_DEADLINE } else { READ_DEADLINE };
+        let patience = deadline + Duration::from_micros(bytes / BYTES_PER_US);
+        Line { record, actor: self, clock, file, key: Key::new(project.id, path), patience, end: None }
+    }
+}
+
+impl Line<'_> {
+    pub fn plain(&self) -> Recency {
+        Recency::Within(Duration::from_secs_f64(self.actor.plan.setup.workload.max_stale_s))
+    }
+
+    pub async fn save(&mut self, serial: u64, size: u64, if_version: Option<u64>, lost_reply: bool) {
+        let recipe = Recipe::new(self.actor.plan.setup.workload.seed, self.file, serial, size);
+        let bytes = recipe.bytes();
+        self.note_bytes(&bytes);
+        self.record.if_version = if_version;
+        // Large content goes ahead of its request, which then may never be signed.
+        self.record.request = Some(format!("unsigned-{serial}").into());
+        let condition = if_version.map(VersionNumber).map_or(Condition::Always, Condition::Version);
+        let prepared = self.user().prepare_save(&self.key, bytes, condition, recipe.metadata()).await;
+        self.submit(prepared, lost_reply).await;
+    }
+
+    pub async fn delete(&mut self, lost_reply: bool) {
+        let delete = keel_proof::Op::Delete { condition: Condition::Always };
+        self.submit(self.actor.user.prepare(self.key.clone(), delete), lost_reply).await;
+    }
+
+    async fn submit(&mut self, prepared: Result<Prepared, Error>, lost_reply: bool) {
+        let Some(prepared) = self.or_note(prepared) else { return };
+        self.record.request = Some(format!("{:.32}", prepared.request_key().id).into());
+        self.actor.pen.begun(&self.record);
+        let answer = self.user().submit(&prepared).await;
+        let Some(mut outcome) = self.or_note(answer).map(|answer| answer.value) else { return };
+        if lost_reply {
+            self.record.due_us = self.clock.now();
+            let answer = self.user().submit(&prepared).await;
+            let Some(again) = self.or_note(answer).map(|answer| answer.value) else { return };
+            if again != outcome {
+                self.record.wrong =
+                    Some(format!("the first answer was {outcome:?}, and the retry's {again:?}"));
+            }
+            outcome = again;
+        }
+        (self.record.outcome, self.record.version) = match outcome {
+            keel_proof::Outcome::Saved(version) => (Outcome::Ok, Some(version.0)),
+            keel_proof::Outcome::Conflict { latest, .. } => (Outcome::Conflict, Some(latest.0)),
+            keel_proof::Outcome::Absent(version) => (Outcome::Absent, Some(version.0)),
+            keel_proof::Outcome::Refused(why) => {
+                self.record.error = Some(why.to_string());
+                (Outcome::Refused, None)
+            }
+        };
+    }
+
+    /// Without a range, the whole file.
+    pub async fn read(
+        &mut self,
+        asked: Option<u64>,
+        range: Option<Range<u64>>,
+        recency: Recency,
+    ) -> Option<File> {
+        (self.record.asked, self.record.offset) = (asked, range.as_ref().map(|range| range.start));
+        let pick = asked.map(VersionNumber).map_or(Pick::Latest, Pick::Version);
+        let range = range.unwrap_or(WHOLE);
+        let answer = self.user().read(&self.key, pick, range.clone(), recency).await;
+        let file = self.or_note(answer)?.value;
+        (self.record.outcome, self.record.error) = (Outcome::Absent, None);
+        self.record.version = Some(file.version.as_ref().map_or(0, |version| version.number.0));
+        if let Some(version) = file.version.as_ref().filter(|version| version.content.is_some()) {
+            self.record.outcome = Outcome::Ok;
+            self.note_bytes(&file.bytes);
+            let recipe = Recipe::of(self.actor.plan.setup.workload.seed, self.file, version);
+            if !recipe.is_some_and(|recipe| recipe.matches(range.start, range.end, &file.bytes)) {
+                self.record.wrong = Some("these are not the bytes that were saved".into());
+            }
+        }
+        Some(file)
+    }
+
+    /// One page, from this file's name on. The checker judges it against the updates.
+    pub async fn list(&mut self) {
+        let everything = Key::new(self.key.project, "");
+        let answer = self.user().list(&everything, &self.key.path, None, PAGE_NAMES, self.plain()).await;
+        let Some(page) = self.or_note(answer).map(|answer| answer.value) else { return };
+        let entry = |item| match item {
+            Listed::File { path, version } => (path.into(), version.number.0),
+            Listed::Folder { path } => (path.into(), 0),
+        };
+        self.record.listed = Some(page.items.into_iter().map(entry).collect());
+        (self.record.outcome, self.record.last_page) = (Outcome::Ok, Some(page.next.is_none()));
+    }
+
+    /// Stamps the end, which is otherwise when the line is dropped.
+    pub fn end(&mut self) -> i64 {
+        *self.end.get_or_insert_with(|| self.clock.now())
+    }
+
+    /// Gives a read the time for another attempt.
+    pub fn extend(&mut self) {
+        self.patience += READ_DEADLINE;
+    }
+
+    /// With what is left of the deadline, which runs from the start of the operation or of its retry.
+    fn user(&self) -> User {
+        let waited = duration(self.clock.now() - self.record.start_us.max(self.record.due_us));
+        self.actor.user.with_patience(self.patience.saturating_sub(waited))
+    }
+
+    fn note_bytes(&mut self, bytes: &[u8]) {
+        self.record.size = Some(bytes.len() as u64);
+        self.record.hash = Some(ShortHash::of(&Hash::of_bytes(bytes).0));
+    }
+
+    fn or_note<T>(&mut self, result: Result<T, Error>) -> Option<T> {
+        result.map_err(|error| self.record.error = Some(error.to_string())).ok()
+    }
+}
+
+impl Drop for Line<'_> {
+    fn drop(&mut self) {
+        self.record.end_us = self.end();
+        self.actor.pen.ended(std::mem::take(&mut self.record));
+    }
+}

@@ -1,0 +1,133 @@
+//! The closing audit: new clients read back, fresh, every version that was reported saved.
+//!
+//! Each project is read from the live site nearest its home, so that the audit takes seconds.
+
+use std::cell::Cell;
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use anyhow::{Context, Result};
+use futures_util::future::try_join_all;
+use futures_util::{StreamExt, stream};
+use keel_client::Recency;
+use tokio::sync::Semaphore;
+
+use super::actor::{Cast, Occasion};
+use super::recorder::Pen;
+use super::saved::Saved;
+use super::{Actor, Recorder, new_client, recovery};
+use crate::clock::{Clock, SECOND};
+use crate::folder::RunFolder;
+use crate::formats::history::{Op, Phase};
+use crate::plan::Plan;
+use crate::wan::at_site;
+
+const AUDITORS_PER_SITE: usize = 4;
+
+/// The reads that one auditor has in flight, and the units of content that all of a machine's have.
+const AUDITOR_WINDOW: usize = 512;
+const MACHINE_WINDOW: u64 = 8192;
+const WINDOW_UNIT_BYTES: u64 = 64 * 1024;
+
+/// A read that fails is tried again: the audit asks whether a version exists, and not how soon it comes.
+const ATTEMPTS: usize = 3;
+
+/// An auditor who has had no answer for this long records the rest as failed, and does not try them.
+const DESPAIR_US: i64 = 45 * SECOND;
+
+struct Auditor {
+    plan: &'static Plan,
+    site: usize,
+    first_number: i64,
+    pen: Pen,
+    window: Arc<Semaphore>,
+    clock: Clock,
+}
+
+/// What became of an audit, besides its lines in the history.
+pub struct Audited {
+    /// How many audits this folder had before.
+    pub round: usize,
+    pub remarks: Vec<String>,
+}
+
+pub async fn run(
+    plan: &'static Plan,
+    folder: &RunFolder,
+    saved: Vec<Saved>,
+    clock: Clock,
+) -> Result<Audited> {
+    let (round, history) = folder.new_history("audit")?;
+    if saved.is_empty() {
+        return Ok(Audited { round, remarks: Vec::new() });
+    }
+    let sites = plan.people.projects.iter().map(|project| live_site(plan, project.home));
+    let sites: Vec<usize> = sites.collect::<Result<_>>()?;
+    let remarks = recovery::ensure_quorums(plan, folder, sites[0]).await?;
+
+    eprintln!("auditing {} versions", saved.len());
+    let mut shares = BTreeMap::<(usize, usize), Vec<Saved>>::new();
+    for (index, version) in saved.into_iter().enumerate() {
+        shares
+            .entry((sites[version.file.project as usize], index % AUDITORS_PER_SITE))
+            .or_default()
+            .push(version);
+    }
+    let (recorder, window) =
+        (Recorder::start(&history, false)?, Arc::new(Semaphore::new(MACHINE_WINDOW as usize)));
+    let auditors = shares.into_iter().enumerate().map(|(nth, ((site, _), share))| {
+        let first_number = Cast::Auditor.number(plan, round, nth * plan.people.projects.len());
+        let auditor =
+            Auditor { plan, site, first_number, pen: recorder.pen(), window: window.clone(), clock };
+        at_site(plan, site, move || auditor.read_all(share))
+    });
+    try_join_all(auditors).await?;
+    recorder.finish().await?;
+    Ok(Audited { round, remarks })
+}
+
+/// One of this machine's own, if any of those is live.
+pub(super) fn live_site(plan: &Plan, near: usize) -> Result<usize> {
+    let is_local = |site| plan.local_labs().any(|lab| plan.people.labs[lab].site == site);
+    let by_distance = plan.setup.topology.ring(near, plan.setup.sites());
+    let live = by_distance.into_iter().filter(|site| plan.survives(*site));
+    live.min_by_key(|site| !is_local(*site)).context("no site is left to audit from")
+}
+
+impl Auditor {
+    async fn read_all(self, share: Vec<Saved>) -> Result<()> {
+        let Self { plan, site, .. } = self;
+        let (client, mut owners) = (new_client(plan, site), BTreeMap::new());
+        for project in share.iter().map(|saved| saved.file.project) {
+            owners.entry(project).or_insert_with(|| {
+                let user = client.user(plan.people.projects[project as usize].owner.clone());
+                Actor {
+                    plan,
+                    user,
+                    number: self.first_number + i64::from(project),
+                    pen: self.pen.clone(),
+                    site,
+                }
+            });
+        }
+        let answered = Cell::new(self.clock.now());
+        let read = |saved: Saved| self.read(&owners[&saved.file.project], saved, &answered);
+        stream::iter(share).for_each_concurrent(AUDITOR_WINDOW, read).await;
+        Ok(())
+    }
+
+    async fn read(&self, owner: &Actor, saved: Saved, answered: &Cell<i64>) {
+        let (clock, units) = (self.clock, (1 + saved.size / WINDOW_UNIT_BYTES).min(MACHINE_WINDOW));
+        let _room = self.window.acquire_many(units as u32).await;
+        let occasion = Occasion { clock, phase: Phase::Audit, stream: None, due: clock.now() };
+        let mut line = owner.begin(Op::ReadVersion, saved.file, saved.size, occasion);
+        line.record.asked = Some(saved.version);
+        line.record.error = Some("not tried, since the reads before it had no answer".into());
+        for _ in (0..ATTEMPTS).take_while(|_| clock.now() < answered.get() + DESPAIR_US) {
+            if line.read(Some(saved.version), None, Recency::Fresh).await.is_some() {
+                return answered.set(clock.now());
+            }
+            line.extend();
+        }
+    }
+}

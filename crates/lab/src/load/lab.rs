@@ -1,0 +1,197 @@
+//! One lab's users, at work on their share of the schedule.
+//!
+//! The loop is open: each job starts when it is due, as a task of its own, whatever became of the others.
+
+use std::sync::Arc;
+
+use keel_client::{Client, Recency};
+use keel_net::{Meter, sleep_until};
+use keel_proof::{SiteId, Verifier};
+use parking_lot::Mutex;
+use tokio::runtime::Handle;
+use tokio::sync::mpsc;
+use tokio::task::JoinSet;
+
+use super::actor::{Cast, Occasion};
+use super::recorder::Pen;
+use super::{Actor, Findings, new_client};
+use crate::clock::{Clock, SECOND};
+use crate::formats::history::{Op, Outcome, Phase};
+use crate::formats::probe::{Probe, Sighting};
+use crate::plan::{Job, Plan, Sharing, Task};
+
+/// A job with more content than this gets a thread, so that its hashing makes no other job late.
+const HEAVY_BYTES: u64 = 1 << 20;
+
+/// Lateness is kept for one job in this many.
+const LATENESS_SAMPLE: u64 = 8;
+
+/// A watcher waits this long between reads, or a twentieth of its wait so far.
+const WATCH_GAP_US: i64 = 5_000;
+const LONGEST_WATCH_US: i64 = 10 * SECOND;
+
+pub(super) enum Duty {
+    Do(Job),
+    /// Read the file, from this time on, until the save shows.
+    Watch {
+        save: Job,
+        from: i64,
+    },
+}
+
+pub(super) struct Shift {
+    pub clock: Clock,
+    pub duties: Vec<Duty>,
+}
+
+pub(super) struct Lab {
+    plan: &'static Plan,
+    site: usize,
+    /// The one that its users share comes first.
+    clients: Vec<Client>,
+    /// In the order of their numbers.
+    users: Vec<Actor>,
+    pen: Pen,
+    life: usize,
+    findings: Mutex<Findings>,
+}
+
+impl Duty {
+    fn job(&self) -> &Job {
+        let (Self::Do(job) | Self::Watch { save: job, .. }) = self;
+        job
+    }
+}
+
+impl Lab {
+    pub async fn connect(
+        plan: &'static Plan,
+        index: usize,
+        life: usize,
+        shared: Option<Verifier>,
+        pen: Pen,
+    ) -> Self {
+        let site = plan.people.labs[index].site;
+        let gateway =
+            Client::new(Arc::clone(&plan.directory), SiteId(site as u16), shared.unwrap_or_default());
+        gateway.warm().await;
+        let mut clients = vec![gateway.clone()];
+        let actor = |number: u32| {
+            let apart = plan.setup.sharing == Sharing::User;
+            let client = if apart { clients.push_mut(new_client(plan, site)) } else { &gateway };
+            let user = client.user(plan.setup.key("user", number as usize));
+            Actor {
+                plan,
+                user,
+                number: Cast::User.number(plan, life, number as usize),
+                pen: pen.clone(),
+                site,
+            }
+        };
+        let users = plan.people.users_of(index).map(actor).collect();
+        Self { plan, site, clients, users, pen, life, findings: Mutex::default() }
+    }
+
+    pub fn meters(&self) -> Vec<Arc<Meter>> {
+        self.clients.iter().map(|client| Arc::clone(client.endpoint().meter())).collect()
+    }
+
+    pub async fn work(self, mut shifts: mpsc::UnboundedReceiver<Shift>) -> Findings {
+        let (lab, mut tasks) = (Arc::new(self), JoinSet::new());
+        while let Some(Shift { clock, duties }) = shifts.recv().await {
+            for duty in duties {
+                sleep_until(clock.instant(duty.job().due)).await;
+                let (heavy, task) =
+                    (duty.job().bytes > HEAVY_BYTES, Arc::clone(&lab).while_alive(duty, clock));
+                if heavy {
+                    tasks.spawn_blocking(move || Handle::current().block_on(task));
+                } else {
+                    tasks.spawn(task);
+                }
+            }
+            while let Some(ended) = tasks.try_join_next() {
+                ended.expect("no operation panics");
+            }
+        }
+        tasks.join_all().await;
+        let mut findings = std::mem::take(&mut *lab.findings.lock());
+        for (liar, count) in lab.clients.iter().flat_map(Client::lies) {
+            *findings.lies.entry(liar).or_default() += count;
+        }
+        findings
+    }
+
+    /// The death of the site cuts the duty short.
+    async fn while_alive(self: Arc<Self>, duty: Duty, clock: Clock) {
+        let death =
+            self.plan.site_kills(self.site).map(|kill| kill.at).filter(|at| *at > duty.job().due).min();
+        let work = std::pin::pin!(async {
+            match &duty {
+                Duty::Do(job) => self.carry_out(job, clock).await,
+                Duty::Watch { save, from } => self.watch(save, *from, clock).await,
+            }
+        });
+        match death {
+            Some(death) => drop(tokio::time::timeout_at(clock.instant(death).into(), work).await),
+            None => work.await,
+        }
+    }
+
+    async fn carry_out(&self, job: &Job, clock: Clock) {
+        let actor = &self.users[job.user as usize / self.plan.people.labs.len()];
+        let phase = if job.due < 0 { Phase::Warmup } else { Phase::Run };
+        let mut occasion = Occasion { clock, phase, stream: Some(job.stream), due: job.due };
+        if phase == Phase::Run && job.serial.is_multiple_of(LATENESS_SAMPLE) {
+            self.findings.lock().lateness_us.push(clock.now() - job.due);
+        }
+        let mut if_version = None;
+        if job.task == Task::SaveIf {
+            let mut read = actor.begin(Op::FreshRead, job.file, job.bytes, occasion);
+            let Some(_) = read.read(None, None, Recency::Fresh).await else { return };
+            (if_version, occasion.due) = (read.record.version, read.end());
+        }
+
+        let op = self.plan.setup.workload.traffic[job.stream].op;
+        let mut line = actor.begin(op, job.file, job.bytes, occasion);
+        let plain = line.plain();
+        match &job.task {
+            Task::Save | Task::SaveIf => line.save(job.serial, job.bytes, if_version, job.lost_reply).await,
+            Task::Delete => line.delete(job.lost_reply).await,
+            Task::Read => drop(line.read(None, None, plain).await),
+            Task::FreshRead => drop(line.read(None, None, Recency::Fresh).await),
+            Task::ReadRange(range) => drop(line.read(None, Some(range.clone()), plain).await),
+            Task::ReadVersion(number) => drop(line.read(Some(*number), None, plain).await),
+            Task::List => line.list().await,
+        }
+        if job.watcher.is_some() && line.record.outcome == Outcome::Ok {
+            let version = line.record.version.unwrap_or(0);
+            self.note(job, Sighting::Saved { at_us: line.end(), version });
+        }
+    }
+
+    /// Each watch is a new user, so that nothing it has seen makes a secondary hold its reads back.
+    async fn watch(&self, save: &Job, from: i64, clock: Clock) {
+        let (plan, site) = (self.plan, self.site);
+        let user = self.clients[0].user(plan.people.projects[save.file.project as usize].owner.clone());
+        let number = Cast::Watcher.number(plan, self.life, save.serial as usize);
+        let watcher = Actor { plan, user, number, pen: self.pen.clone(), site };
+        let stamped_after = (clock.start_unix_us + save.due - SECOND).cast_unsigned();
+        let mut due = from;
+        while due < from + LONGEST_WATCH_US {
+            sleep_until(clock.instant(due)).await;
+            let occasion = Occasion { clock, phase: Phase::Run, stream: None, due };
+            let mut line = watcher.begin(Op::Read, save.file, save.bytes, occasion);
+            let version = line.read(None, None, line.plain()).await.and_then(|file| file.version);
+            if let Some(version) = version.filter(|version| version.time.0 > stamped_after) {
+                return self.note(save, Sighting::Read { at_us: line.end(), version: version.number.0 });
+            }
+            due = line.end() + WATCH_GAP_US.max((line.end() - from) / 20);
+        }
+        self.note(save, Sighting::Missed { at_us: due });
+    }
+
+    fn note(&self, save: &Job, sighting: Sighting) {
+        let site = self.plan.site_name(self.site).into();
+        self.findings.lock().probes.push(Probe { save: save.serial, site, sighting });
+    }
+}

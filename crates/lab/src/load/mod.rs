@@ -1,0 +1,153 @@
+//! The clients' side of a run, all of it through the real client library.
+//!
+//! [`preload`] sets the projects up, [`Load`] plays the schedule, and [`audit`] reads everything back.
+//! Each lab has a thread, so no lock is shared between labs. Every operation goes through an `Actor`,
+//! which checks the answer and hands a line to the `Recorder`.
+
+mod actor;
+pub mod audit;
+mod content;
+mod lab;
+pub mod preload;
+mod progress;
+mod recorder;
+mod recovery;
+pub mod roll_call;
+pub mod saved;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::thread;
+
+use anyhow::{Context, Result};
+use futures_util::future::{BoxFuture, FutureExt, try_join_all};
+use keel_client::Client;
+use keel_net::Meter;
+use keel_proof::{ServerId, SiteId, Verifier};
+use tokio::sync::{mpsc, oneshot};
+
+use actor::Actor;
+use lab::{Duty, Lab, Shift};
+use recorder::Recorder;
+
+use crate::clock::{Clock, SECOND, duration};
+use crate::cluster::Usage;
+use crate::folder::RunFolder;
+use crate::formats::probe::Probe;
+use crate::formats::run_info::Resources;
+use crate::plan::{Plan, Schedule, Sharing};
+use crate::wan::at_site;
+
+/// The labs are handed their jobs this far ahead, a slice at a time, and keep their own time.
+const LEAD_US: i64 = SECOND / 4;
+const SLICE_US: i64 = SECOND / 20;
+
+/// By lab. `None` for one on another machine.
+type Shifts = Vec<Option<mpsc::UnboundedSender<Shift>>>;
+
+/// This machine's labs, connected and waiting.
+pub struct Load {
+    plan: &'static Plan,
+    schedule: Schedule,
+    recorder: Recorder,
+    shifts: Shifts,
+    labs: Vec<BoxFuture<'static, Result<Findings>>>,
+    meters: Vec<Arc<Meter>>,
+}
+
+/// What the load learnt that is not in the history.
+#[derive(Default)]
+pub struct Findings {
+    pub lateness_us: Vec<i64>,
+    pub probes: Vec<Probe>,
+    pub lies: BTreeMap<ServerId, u64>,
+    pub resources: Option<Resources>,
+}
+
+impl Load {
+    pub async fn connect(plan: &'static Plan, folder: &RunFolder) -> Result<Self> {
+        let (life, history) = folder.new_history("run")?;
+        let recorder = Recorder::start(&history, true)?;
+        let verifiers: Vec<Verifier> = (0..plan.setup.sites()).map(|_| Verifier::default()).collect();
+        let (mut shifts, mut labs, mut ready) = (vec![None; plan.people.labs.len()], Vec::new(), Vec::new());
+        for index in plan.local_labs() {
+            let site = plan.people.labs[index].site;
+            let shared = (plan.setup.sharing == Sharing::Site).then(|| verifiers[site].clone());
+            let ((sender, receiver), (connected, meters)) = (mpsc::unbounded_channel(), oneshot::channel());
+            let pen = recorder.pen();
+            let work = move || async move {
+                let lab = Lab::connect(plan, index, life, shared, pen).await;
+                let _ = connected.send(lab.meters());
+                Ok(lab.work(receiver).await)
+            };
+            shifts[index] = Some(sender);
+            labs.push(at_site(plan, site, work).boxed());
+            ready.push(meters);
+        }
+        let schedule = Schedule::new(plan);
+        let meters = try_join_all(ready).await.context("a lab could not start")?.concat();
+        Ok(Self { plan, schedule, recorder, shifts, labs, meters })
+    }
+
+    /// Returns when every operation has ended, and is in the history.
+    pub async fn play(self, clock: Clock) -> Result<Findings> {
+        let Self { plan, schedule, recorder, shifts, labs, meters } = self;
+        let mut all = Findings::default();
+        if !labs.is_empty() {
+            let thread = thread::Builder::new().name("schedule".into());
+            thread.spawn(move || hand_out(plan, schedule, &shifts, clock))?;
+            let (resources, labs) = tokio::join!(measure(plan, &meters, clock), try_join_all(labs));
+            all.resources = Some(resources);
+            for lab in labs? {
+                all.lateness_us.extend(lab.lateness_us);
+                all.probes.extend(lab.probes);
+                lab.lies.into_iter().for_each(|(liar, count)| *all.lies.entry(liar).or_default() += count);
+            }
+        }
+        recorder.finish().await?;
+        Ok(all)
+    }
+}
+
+/// A machine that comes back in the middle of a run leaves out what is already past.
+fn hand_out(plan: &Plan, mut schedule: Schedule, labs: &Shifts, clock: Clock) {
+    let first = clock.now();
+    let mut duties: Vec<Vec<Duty>> = labs.iter().map(|_| Vec::new()).collect();
+    let mut next = schedule.find(|job| job.due >= first);
+    while let Some(horizon) = next.as_ref().map(|job| job.due + SLICE_US) {
+        thread::sleep(duration(horizon - LEAD_US - clock.now()));
+        while let Some(job) = next.take_if(|job| job.due < horizon) {
+            if let Some(watcher) = job.watcher {
+                duties[watcher].push(Duty::Watch { from: schedule.earliest_end(&job), save: job.clone() });
+            }
+            duties[plan.people.lab_of(job.user)].push(Duty::Do(job));
+            next = schedule.next();
+        }
+        for (lab, duties) in labs.iter().zip(&mut duties) {
+            let duties = std::mem::take(duties);
+            if let Some(lab) = lab.as_ref().filter(|_| !duties.is_empty()) {
+                let _ = lab.send(Shift { clock, duties });
+            }
+        }
+    }
+}
+
+/// What this process uses during the measured run.
+async fn measure(plan: &Plan, meters: &[Arc<Meter>], clock: Clock) -> Resources {
+    let name = plan.setup.hosts[plan.setup.me].name.clone();
+    let mut total = Resources { name, role: "clients".into(), ..Resources::default() };
+    let usage = || Usage::now(meters.iter().map(|meter| meter.sent()).sum());
+    clock.reach(0).await;
+    let mut before = usage();
+    while clock.now() < plan.duration_us() {
+        clock.reach(plan.duration_us().min(clock.now() + SECOND)).await;
+        let now = usage();
+        now.since(std::mem::replace(&mut before, now)).add_to(&mut total);
+    }
+    total
+}
+
+/// A client that has seen nothing.
+fn new_client(plan: &Plan, site: usize) -> Client {
+    Client::new(Arc::clone(&plan.directory), SiteId(site as u16), Verifier::default())
+}

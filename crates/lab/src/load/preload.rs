@@ -1,0 +1,112 @@
+//! Before the run: each project is created, shared with its team and filled, from a lab at its home.
+
+use std::fs::{self, File};
+use std::io::{BufRead, BufReader, BufWriter};
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail};
+use futures_util::future::try_join_all;
+use futures_util::{StreamExt, TryStreamExt, stream};
+use keel_client::{Client, User};
+use keel_proof::catalog::{self, Record};
+use keel_proof::{Command, Order, PublicKey, Right, SiteId, VersionNumber};
+use tokio::sync::Semaphore;
+
+use super::actor::{Cast, Occasion};
+use super::{Actor, Recorder, new_client};
+use crate::clock::Clock;
+use crate::folder::RunFolder;
+use crate::formats::history::{self, Op, Outcome, Phase};
+use crate::plan::{FileId, Plan, Project, preloaded_size};
+use crate::wan::at_site;
+
+/// The servers of other machines may start well after this one.
+const SET_UP_PATIENCE: Duration = Duration::from_secs(55);
+
+/// So that a request stays well within its limit.
+const GRANTS_PER_REQUEST: usize = 1000;
+
+/// The saves that one project has in flight, and the units of content that all of a machine's have.
+const PROJECT_WINDOW: usize = 256;
+const MACHINE_WINDOW: u64 = 3072;
+const WINDOW_UNIT_BYTES: u64 = 16 * 1024;
+
+/// The start of the run is not fixed yet, so the lines are written with Unix times, to be [`date`]d later.
+pub async fn run(plan: &'static Plan, folder: &RunFolder) -> Result<()> {
+    let recorder = Recorder::start(&folder.undated_preload(), false)?;
+    let (clock, window) = (Clock::starting_at(0), Arc::new(Semaphore::new(MACHINE_WINDOW as usize)));
+    let users = 0..plan.setup.workload.users as usize;
+    let keys: Arc<[PublicKey]> = users.map(|user| plan.setup.key("user", user).public()).collect();
+    let lab = |lab: usize| {
+        let (site, pen, window, keys) =
+            (plan.people.labs[lab].site, recorder.pen(), window.clone(), keys.clone());
+        at_site(plan, site, move || async move {
+            let client = new_client(plan, site);
+            let set_up = async |(index, project): (usize, &Project)| {
+                let user = create(plan, &client, project).await?;
+                share(&user, project, plan.people.members(index).iter().map(|id| keys[*id as usize])).await?;
+                let number = Cast::Preloader.number(plan, 0, index);
+                let actor = Actor { plan, user, number, pen: pen.clone(), site };
+                let files = stream::iter(plan.people.preloaded(index)).map(Ok);
+                files.try_for_each_concurrent(PROJECT_WINDOW, |file| save(&actor, file, &window, clock)).await
+            };
+            let projects = plan.people.projects.iter().enumerate().filter(|(_, project)| project.lab == lab);
+            try_join_all(projects.map(set_up)).await
+        })
+    };
+    let busy = plan.local_labs().filter(|lab| plan.people.projects.iter().any(|project| project.lab == *lab));
+    try_join_all(busy.map(lab)).await?;
+    recorder.finish().await
+}
+
+/// Enrols its owner, who then founds it. Gives that owner.
+pub(super) async fn create(plan: &Plan, client: &Client, project: &Project) -> Result<User> {
+    let owner = client.user(project.owner.clone());
+    let (name, key, patient) = (project.name.clone(), owner.key(), owner.with_patience(SET_UP_PATIENCE));
+    let enrolment = Record::User(catalog::User { key, name: format!("{name}-owner"), revoked: false });
+    let order = Order::new(plan.directory.cluster, Command::Publish(vec![(VersionNumber(0), enrolment)]));
+    let (home, faults) = (SiteId(project.home as u16), plan.setup.workload.faults_tolerated as u8);
+    let create = async {
+        patient.order(order.signed_by(&plan.setup.administrator())).await?.saved()?;
+        patient.found_project(catalog::Project::new(project.ring, &name, home, faults, key, 0)).await
+    };
+    create.await.with_context(|| format!("cannot create the project {name}"))?;
+    Ok(owner)
+}
+
+async fn share(owner: &User, project: &Project, team: impl Iterator<Item = PublicKey>) -> Result<()> {
+    let grants: Vec<_> = team.map(|user| (user, Some(Right::Write))).collect();
+    let share = async |grants: &[_]| owner.share(project.id, grants.to_vec()).await?.saved();
+    let shared = try_join_all(grants.chunks(GRANTS_PER_REQUEST).map(share)).await;
+    shared.map(drop).with_context(|| format!("cannot share the project {}", project.name))
+}
+
+async fn save(actor: &Actor, file: FileId, window: &Semaphore, clock: Clock) -> Result<()> {
+    let size = preloaded_size(&actor.plan.setup, file);
+    let _room = window.acquire_many((1 + size / WINDOW_UNIT_BYTES).min(MACHINE_WINDOW) as u32).await?;
+    let occasion = Occasion { clock, phase: Phase::Preload, stream: None, due: clock.now() };
+    let mut line = actor.begin(Op::Create, file, size, occasion);
+    line.save(0, size, None, false).await;
+    let history::Record { outcome, project, path, error, .. } = &line.record;
+    if *outcome != Outcome::Ok {
+        bail!("cannot preload {project}/{path}: {}", error.clone().unwrap_or_else(|| outcome.to_string()));
+    }
+    Ok(())
+}
+
+/// Turns the preload's lines into a history, with times from the start of the run.
+pub fn date(undated: &Path, history: &Path, start_unix_us: i64) -> Result<()> {
+    let mut out = BufWriter::new(File::create(history)?);
+    for line in BufReader::new(File::open(undated)?).lines() {
+        let line = line?;
+        let mut record: history::Record = serde_json::from_str(&line)?;
+        for time in [&mut record.due_us, &mut record.start_us, &mut record.end_us] {
+            *time -= start_unix_us;
+        }
+        record.write_line(&mut out)?;
+    }
+    out.into_inner()?.sync_all()?;
+    Ok(fs::remove_file(undated)?)
+}

@@ -1,0 +1,145 @@
+//! Which servers each fault takes.
+//!
+//! Faults bind in the order in which they start. Where there is a choice they take servers that were
+//! never faulty, then those that are healthy again, and only then those that still are faulty. A ring's
+//! leader is taken to be its first member that is healthy, which is whom the ring would turn to.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use keel_proof::{Directory, RingId, Role, ServerId};
+use rand::seq::SliceRandom;
+use serde::{Deserialize, Serialize};
+
+use super::{People, Seat, Setup};
+use crate::clock::micros;
+use crate::formats::workload::{Fault, FaultKind, TargetRole};
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Binding {
+    /// Its place among the `[[fault]]` tables.
+    pub index: usize,
+    pub kind: FaultKind,
+    pub at: i64,
+    pub until: Option<i64>,
+    pub servers: BTreeSet<u32>,
+    /// Set if it takes a whole site.
+    pub site: Option<usize>,
+    pub delay_ms: Option<f64>,
+}
+
+impl Binding {
+    pub fn takes(&self, server: ServerId) -> bool {
+        self.servers.contains(&server.0)
+    }
+
+    pub fn holds_at(&self, time: i64) -> bool {
+        self.at <= time && self.until.is_none_or(|until| time < until)
+    }
+
+    pub fn changes_disk(&self) -> bool {
+        matches!(self.kind, FaultKind::WipeDisk | FaultKind::OldDisk | FaultKind::CorruptDisk)
+    }
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Health {
+    NeverFaulty,
+    Healed,
+    Faulty,
+}
+
+struct Binder<'a> {
+    setup: &'a Setup,
+    directory: &'a Directory,
+    seats: &'a [Seat],
+    /// The busiest first.
+    rings: Vec<RingId>,
+    bound: Vec<Binding>,
+}
+
+pub(super) fn bind(setup: &Setup, directory: &Directory, seats: &[Seat], people: &People) -> Vec<Binding> {
+    let mut faults: Vec<_> = setup.workload.faults.iter().enumerate().collect();
+    faults.sort_by_key(|(_, fault)| micros(fault.at_s));
+    let rings = busiest_rings(setup, directory, people);
+    let mut binder = Binder { setup, directory, seats, rings, bound: Vec::new() };
+    for (index, fault) in faults {
+        binder.bound.push(binder.bind(index, fault));
+    }
+    binder.bound.sort_by_key(|binding| binding.index);
+    binder.bound
+}
+
+/// By updates a second, then by the most popular project. Idle rings come last.
+fn busiest_rings(setup: &Setup, directory: &Directory, people: &People) -> Vec<RingId> {
+    let mut updates = BTreeMap::<RingId, f64>::new();
+    for (stream, audience) in setup.workload.traffic.iter().zip(&people.streams) {
+        if stream.op.is_update() {
+            for (project, share) in people.projects.iter().zip(&audience.projects) {
+                *updates.entry(project.ring).or_default() += stream.per_s * share;
+            }
+        }
+    }
+    let rate = |ring: &RingId| updates.get(ring).copied().unwrap_or_default();
+    let mut rings: Vec<RingId> = directory.rings.keys().copied().collect();
+    rings.sort_by_cached_key(|ring| {
+        people.projects.iter().position(|p| p.ring == *ring).unwrap_or(usize::MAX)
+    });
+    rings.sort_by(|a, b| rate(b).total_cmp(&rate(a)));
+    rings
+}
+
+impl Binder<'_> {
+    fn bind(&self, index: usize, fault: &Fault) -> Binding {
+        let (target, at) = (&fault.target, micros(fault.at_s));
+        let site = target.site.as_ref().and_then(|name| self.setup.topology.site(name));
+        let mut choice = match target.role {
+            Some(TargetRole::Leader) => self.leaders(at),
+            Some(TargetRole::Primary) => self.shuffled(index, Some(Role::Primary)),
+            Some(TargetRole::Secondary) => self.shuffled(index, Some(Role::Secondary)),
+            None => self.shuffled(index, None),
+        };
+        choice.retain(|server| site.is_none_or(|site| self.seats[server.0 as usize].site == site));
+        choice.sort_by_key(|server| self.health(*server, at));
+        let count = target.count.unwrap_or(if target.role.is_some() { 1 } else { usize::MAX });
+        Binding {
+            index,
+            kind: fault.kind,
+            at,
+            until: fault.until_s.map(micros),
+            site: site.filter(|_| target.role.is_none() && count >= choice.len()),
+            servers: choice.iter().take(count).map(|server| server.0).collect(),
+            delay_ms: fault.delay_ms,
+        }
+    }
+
+    fn shuffled(&self, index: usize, role: Option<Role>) -> Vec<ServerId> {
+        let seats = self.seats.iter().filter(|seat| role.is_none_or(|role| seat.role == role));
+        let mut servers: Vec<ServerId> = seats.map(|seat| seat.id).collect();
+        servers.shuffle(&mut self.setup.rng("fault", index));
+        servers
+    }
+
+    /// The busiest ring's first, each once.
+    fn leaders(&self, at: i64) -> Vec<ServerId> {
+        let leader = |ring| {
+            let members = || self.directory.rings[ring].servers();
+            members().find(|server| !self.is_down(*server, at)).or_else(|| members().next())
+        };
+        let mut seen = BTreeSet::new();
+        self.rings.iter().filter_map(leader).filter(|server| seen.insert(*server)).collect()
+    }
+
+    fn is_down(&self, server: ServerId, at: i64) -> bool {
+        use FaultKind::{CutOff, Kill, Pause, Silent};
+        let stops = |fault: &Binding| matches!(fault.kind, Kill | Pause | CutOff | Silent);
+        self.bound.iter().any(|fault| fault.takes(server) && stops(fault) && fault.holds_at(at))
+    }
+
+    fn health(&self, server: ServerId, at: i64) -> Health {
+        let after = |fault: &Binding| {
+            let mended = fault.changes_disk() && fault.at < at;
+            if fault.holds_at(at) && !mended { Health::Faulty } else { Health::Healed }
+        };
+        self.bound.iter().filter(|fault| fault.takes(server)).map(after).max().unwrap_or(Health::NeverFaulty)
+    }
+}

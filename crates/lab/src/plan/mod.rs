@@ -1,0 +1,121 @@
+//! Everything about a run that can be known before it starts.
+//!
+//! A plan follows from its [`Setup`] alone: keys, servers, users, projects, the servers that each fault
+//! takes, and the [`Schedule`] of operations. So machines that were given the same files agree on all of
+//! it without a word between them. Nothing here does IO, reads a clock or draws an unseeded number.
+
+mod binding;
+mod files;
+mod people;
+mod schedule;
+mod servers;
+mod setup;
+mod stream;
+
+use anyhow::{Result, ensure};
+use keel_proof::{Directory, Hash, SecretKey};
+use rand::SeedableRng;
+use rand::rngs::Xoshiro256PlusPlus;
+use std::sync::Arc;
+
+pub use binding::Binding;
+pub use files::{FileId, preloaded_size};
+pub use people::{People, Project};
+pub use schedule::{Job, Schedule, Task};
+pub use servers::{Seat, netem_address};
+pub use setup::{Setup, Sharing, Wan};
+
+use crate::clock::micros;
+use crate::formats::workload::FaultKind;
+
+pub type Rng = Xoshiro256PlusPlus;
+
+pub struct Plan {
+    pub setup: Setup,
+    pub directory: Arc<Directory>,
+    /// In the order of their ids.
+    pub servers: Vec<Seat>,
+    pub people: People,
+    pub faults: Vec<Binding>,
+    /// What each secondary may cache, if the workload limits that.
+    pub cache_bytes: Option<u64>,
+}
+
+impl Plan {
+    /// A process has one plan, which all its threads read until it ends.
+    pub fn of(setup: Setup) -> Result<&'static Self> {
+        let servers = servers::seat(&setup)?;
+        let directory = Arc::new(servers::found(&setup, &servers)?);
+        let people = People::of(&setup, &directory)?;
+        let faults = binding::bind(&setup, &directory, &servers, &people);
+        for fault in &faults {
+            let (index, kind) = (fault.index, fault.kind);
+            ensure!(!fault.servers.is_empty(), "void: fault[{index}] ({kind}) matches no server");
+        }
+        let cache_bytes = setup.workload.cache_share.map(|share| {
+            let size = |file| preloaded_size(&setup, file) as f64;
+            let preloaded: f64 =
+                (0..people.projects.len()).flat_map(|index| people.preloaded(index)).map(size).sum();
+            (share * preloaded / f64::from(setup.workload.cluster.secondaries_per_site.max(1))) as u64
+        });
+        Ok(Box::leak(Box::new(Self { setup, directory, servers, people, faults, cache_bytes })))
+    }
+
+    pub fn site_name(&self, site: usize) -> &str {
+        &self.setup.topology.sites[site]
+    }
+
+    pub fn local_labs(&self) -> impl Iterator<Item = usize> {
+        (0..self.people.labs.len()).filter(|lab| self.people.labs[*lab].machine == self.setup.me)
+    }
+
+    pub fn warmup_us(&self) -> i64 {
+        micros(self.setup.workload.warmup_s)
+    }
+
+    pub fn duration_us(&self) -> i64 {
+        micros(self.setup.workload.duration_s)
+    }
+
+    /// When the load has ended, and every fault has begun and, if it is to be undone, is undone.
+    pub fn calm_us(&self) -> i64 {
+        self.faults.iter().map(|fault| fault.until.unwrap_or(fault.at)).fold(self.duration_us(), i64::max)
+    }
+
+    pub fn has_old_disks(&self) -> bool {
+        self.faults.iter().any(|fault| fault.kind == FaultKind::OldDisk)
+    }
+
+    /// The faults that stop this site's users.
+    pub fn site_kills(&self, site: usize) -> impl Iterator<Item = &Binding> {
+        self.faults.iter().filter(move |fault| fault.kind == FaultKind::Kill && fault.site == Some(site))
+    }
+
+    /// Whether the site is neither killed nor cut off for good.
+    pub fn survives(&self, site: usize) -> bool {
+        let lasting = |fault: &&Binding| fault.until.is_none() && fault.site == Some(site);
+        !self.faults.iter().filter(lasting).any(|f| matches!(f.kind, FaultKind::Kill | FaultKind::CutOff))
+    }
+}
+
+impl Setup {
+    /// Anyone who knows the seed knows every key. These clusters hold nothing but test data.
+    pub fn key(&self, purpose: &str, number: usize) -> SecretKey {
+        SecretKey::from_seed(self.draw(purpose, number).0)
+    }
+
+    pub fn administrator(&self) -> SecretKey {
+        self.key("administrator", 0)
+    }
+
+    pub fn rng(&self, purpose: &str, number: usize) -> Rng {
+        Rng::from_seed(self.draw(purpose, number).0)
+    }
+
+    fn draw(&self, purpose: &str, number: usize) -> Hash {
+        Hash::of("keel/lab/seed", &(self.workload.seed, purpose, number as u64))
+    }
+}
+
+#[cfg(test)]
+mod tests;

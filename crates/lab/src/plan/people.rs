@@ -1,0 +1,173 @@
+//! Users, their labs, projects and their teams.
+//!
+//! Users are dealt out to the sites in turn, and a site's users to its five labs. Projects are dealt out
+//! likewise, the most popular first. Each has a team from every site, and every user is in some team.
+
+use std::collections::BTreeSet;
+
+use anyhow::{Context, Result};
+use keel_proof::{Directory, ProjectId, RingId, SecretKey, SiteId};
+
+use super::{FileId, Setup};
+use crate::formats::hosts::HostRole;
+use crate::formats::workload::Traffic;
+
+const LABS_PER_SITE: usize = 5;
+
+/// Or more, if that is what it takes to give every user a project.
+const TEAM_PER_SITE: usize = 32;
+
+pub struct People {
+    pub labs: Vec<Lab>,
+    pub projects: Vec<Project>,
+    /// An empty project, in which the machines of a run note that they have finished.
+    pub roll: Project,
+    /// For each stream, its share of traffic for each project, and its users if it names a number.
+    pub(super) streams: Vec<Audience>,
+    sites: usize,
+    users: usize,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Lab {
+    pub site: usize,
+    pub machine: usize,
+}
+
+pub struct Project {
+    pub name: String,
+    pub id: ProjectId,
+    pub home: usize,
+    pub ring: RingId,
+    pub owner: SecretKey,
+    /// How many files are saved before the run.
+    pub files: u32,
+    /// The lab that creates and preloads it.
+    pub lab: usize,
+    /// By site.
+    pub(super) team: Vec<Vec<u32>>,
+}
+
+pub(super) struct Audience {
+    pub projects: Vec<f64>,
+    pub users: Option<Vec<u32>>,
+}
+
+impl People {
+    pub(super) fn of(setup: &Setup, directory: &Directory) -> Result<Self> {
+        let sites = setup.sites();
+        let lab = |lab| {
+            let site = lab % sites;
+            Ok(Lab { site, machine: setup.machine(site, HostRole::Users, lab / sites)? })
+        };
+        let mut people = Self {
+            labs: (0..sites * LABS_PER_SITE).map(lab).collect::<Result<_>>()?,
+            projects: Vec::new(),
+            roll: Project::empty(setup, directory, "roll".into(), 0, 0)?,
+            streams: Vec::new(),
+            sites,
+            users: setup.workload.users as usize,
+        };
+        for index in 0..setup.workload.projects as usize {
+            people.projects.push(people.project(setup, directory, index)?);
+        }
+        for (index, stream) in setup.workload.traffic.iter().enumerate() {
+            let audience = people.audience(setup, stream).with_context(|| format!("traffic[{index}]"))?;
+            people.streams.push(audience);
+        }
+        Ok(people)
+    }
+
+    pub fn site_of(&self, user: u32) -> usize {
+        user as usize % self.sites
+    }
+
+    pub fn lab_of(&self, user: u32) -> usize {
+        user as usize % self.labs.len()
+    }
+
+    pub fn users_of(&self, lab: usize) -> impl Iterator<Item = u32> + use<> {
+        (lab as u32..self.users as u32).step_by(self.labs.len())
+    }
+
+    pub fn preloaded(&self, project: usize) -> impl Iterator<Item = FileId> + use<> {
+        (0..self.projects[project].files).map(move |number| FileId { project: project as u32, number })
+    }
+
+    /// Everyone who may touch the project: its team, and the users of the streams that have their own.
+    pub fn members(&self, project: usize) -> BTreeSet<u32> {
+        let streams = self.streams.iter().filter(|stream| stream.projects[project] > 0.0);
+        let named = streams.filter_map(|stream| stream.users.as_ref());
+        self.projects[project].team.iter().chain(named).flatten().copied().collect()
+    }
+
+    fn at_site(&self, site: usize) -> Vec<u32> {
+        (site as u32..self.users as u32).step_by(self.sites).collect()
+    }
+
+    fn project(&self, setup: &Setup, directory: &Directory, index: usize) -> Result<Project> {
+        let workload = &setup.workload;
+        let (count, turn) = (workload.projects as usize, index / self.sites);
+        let home = (setup.demo_site.unwrap_or(0) + index) % self.sites;
+        let name = if setup.demo_site.is_some() && index == 0 { "demo".into() } else { format!("p{index}") };
+        let team = |site| {
+            let users = self.at_site(site);
+            let size = TEAM_PER_SITE.max(users.len().div_ceil(count)).min(users.len());
+            users.iter().cycle().skip(index * users.len() / count).take(size).copied().collect()
+        };
+        let files = (workload.files + (count - 1 - index) as u64) / count as u64;
+        Ok(Project {
+            files: files.try_into().context("files: too many for one project")?,
+            lab: home + self.sites * (turn % LABS_PER_SITE),
+            team: (0..self.sites).map(team).collect(),
+            ..Project::empty(setup, directory, name, home, turn)?
+        })
+    }
+
+    fn audience(&self, setup: &Setup, stream: &Traffic) -> Result<Audience> {
+        let mut projects = vec![0.0; self.projects.len()];
+        let home = stream.project_at.as_ref().and_then(|name| setup.topology.site(name));
+        if let Some(home) = home {
+            let busiest = self.projects.iter().position(|project| project.home == home);
+            projects[busiest.context("project_at: no project has its home there")?] = 1.0;
+        } else {
+            for (rank, (weight, project)) in (1..).zip(projects.iter_mut().zip(&self.projects)) {
+                *weight =
+                    site_weight(setup, project.home) / f64::from(rank).powf(setup.workload.project_zipf);
+            }
+        }
+        let total: f64 = projects.iter().sum();
+        anyhow::ensure!(total > 0.0, "site_weights: leaves no project with traffic");
+        projects.iter_mut().for_each(|weight| *weight /= total);
+        Ok(Audience { projects, users: stream.users.map(|count| self.few(count as usize, home, stream)) })
+    }
+
+    /// For one project, as many at its home as `at_home` asks for. Otherwise, the sites in turn.
+    fn few(&self, count: usize, home: Option<usize>, stream: &Traffic) -> Vec<u32> {
+        let everyone = 0..self.users as u32;
+        let Some((home, share)) = home.zip(stream.at_home) else { return everyone.take(count).collect() };
+        let wanted = (count as f64 * share).round() as usize;
+        let wanted =
+            if count > 1 && share > 0.0 && share < 1.0 { wanted.clamp(1, count - 1) } else { wanted };
+        let (here, away): (Vec<u32>, Vec<u32>) = everyone.partition(|user| self.site_of(*user) == home);
+        let (first, spare) = here.split_at(wanted.min(here.len()));
+        first.iter().chain(&away).chain(spare).take(count).copied().collect()
+    }
+}
+
+impl Project {
+    /// A home with several rings gives them projects in turn.
+    fn empty(setup: &Setup, directory: &Directory, name: String, home: usize, turn: usize) -> Result<Self> {
+        let f = setup.workload.faults_tolerated;
+        let rings = directory.rings_for(SiteId(home as u16), f as u8);
+        let ring = turn.checked_rem(rings.len()).map(|turn| rings[turn]);
+        let ring = ring.with_context(|| format!("faults_tolerated: the cluster has no rings of f = {f}"))?;
+        let owner = setup.key(&format!("owner of {name}"), 0);
+        let id = ProjectId::new(ring, &name, &owner.public(), 0);
+        Ok(Self { name, id, home, ring, owner, files: 0, lab: home, team: Vec::new() })
+    }
+}
+
+pub(super) fn site_weight(setup: &Setup, site: usize) -> f64 {
+    setup.workload.site_weights.get(&setup.topology.sites[site]).copied().unwrap_or(1.0)
+}

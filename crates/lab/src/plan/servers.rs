@@ -1,0 +1,118 @@
+//! Which servers there are, on which machines and ports, and the founding document that names them.
+
+use anyhow::{Context, Result};
+use keel_proof::{Administrators, Directory, Layout, Role, SecretKey, Server, ServerId, Site, SiteId, Time};
+
+use super::{Plan, Setup, Wan};
+use crate::formats::hosts::HostRole;
+
+#[derive(Clone, Debug)]
+pub struct Seat {
+    pub id: ServerId,
+    pub name: String,
+    pub site: usize,
+    pub role: Role,
+    pub machine: usize,
+    pub port: u16,
+}
+
+impl Seat {
+    pub fn identity(&self, setup: &Setup) -> SecretKey {
+        setup.key("identity", self.id.0 as usize)
+    }
+
+    pub fn voting(&self, setup: &Setup) -> Option<SecretKey> {
+        (self.role == Role::Primary).then(|| setup.key("voting", self.id.0 as usize))
+    }
+
+    /// Where others reach it.
+    pub fn address(&self, setup: &Setup) -> String {
+        match setup.wan {
+            Wan::Netem => format!("{}:{}", netem_address(self.site), self.port),
+            Wan::Builtin | Wan::None => format!("{}:{}", setup.hosts[self.machine].address, self.port),
+        }
+    }
+
+    /// An agreed start means machines of the run's own, whose names need not resolve to a local address.
+    pub fn listen_address(&self, setup: &Setup) -> String {
+        if setup.start_unix_us.is_some() { format!("0.0.0.0:{}", self.port) } else { self.address(setup) }
+    }
+
+    pub fn record(&self, setup: &Setup) -> Server {
+        Server {
+            id: self.id,
+            name: self.name.clone(),
+            site: SiteId(self.site as u16),
+            role: self.role,
+            address: self.address(setup),
+            identity: self.identity(setup).public(),
+        }
+    }
+}
+
+impl Plan {
+    pub fn local_servers(&self) -> impl Iterator<Item = &Seat> {
+        self.servers.iter().filter(|seat| seat.machine == self.setup.me)
+    }
+
+    /// A site's echo runs beside its first primary, and is no part of the cluster.
+    pub fn echo(&self, site: usize) -> Seat {
+        let beside = self.servers.iter().find(|seat| seat.site == site).expect("every site has a primary");
+        let number = self.servers.len() + site;
+        Seat {
+            id: ServerId(number as u32),
+            name: format!("{}-echo", self.site_name(site)),
+            port: self.setup.first_port + number as u16,
+            ..beside.clone()
+        }
+    }
+}
+
+/// A site's address inside its network namespace.
+pub fn netem_address(site: usize) -> String {
+    format!("10.77.{}.{}", site / 250, site % 250 + 1)
+}
+
+pub(super) fn seat(setup: &Setup) -> Result<Vec<Seat>> {
+    let cluster = &setup.workload.cluster;
+    let (primaries, secondaries) = (cluster.primaries_per_site, cluster.secondaries_per_site);
+    let ports = (u64::from(primaries) + u64::from(secondaries) + 1) * setup.sites() as u64;
+    u16::try_from(u64::from(setup.first_port) + ports).ok().context("there are more servers than ports")?;
+
+    let mut seats = Vec::new();
+    for (role, host_role, letter, count) in [
+        (Role::Primary, HostRole::Primary, 'p', primaries),
+        (Role::Secondary, HostRole::Secondary, 's', secondaries),
+    ] {
+        for (site, name) in setup.topology.sites.iter().enumerate() {
+            for nth in 0..count as usize {
+                seats.push(Seat {
+                    id: ServerId(seats.len() as u32),
+                    name: format!("{name}-{letter}{nth}"),
+                    site,
+                    role,
+                    machine: setup.machine(site, host_role, nth)?,
+                    port: setup.first_port + seats.len() as u16,
+                });
+            }
+        }
+    }
+    Ok(seats)
+}
+
+pub(super) fn found(setup: &Setup, seats: &[Seat]) -> Result<Directory> {
+    let site = |(id, (name, round_trips)): (u16, (&String, &Vec<f64>))| Site {
+        id: SiteId(id),
+        name: name.clone(),
+        round_trips_ms: (0..).map(SiteId).zip(round_trips.iter().map(|ms| ms.round() as u16)).collect(),
+    };
+    let layout = Layout {
+        name: "lab".into(),
+        time: Time(0),
+        administrators: Administrators { keys: [setup.administrator().public()].into(), threshold: 1 },
+        sites: (0..).zip(setup.topology.sites.iter().zip(&setup.topology.round_trips_ms)).map(site).collect(),
+        servers: seats.iter().map(|seat| seat.record(setup)).collect(),
+        voting: seats.iter().filter_map(|seat| Some((seat.id, seat.voting(setup)?.public()))).collect(),
+    };
+    layout.found().and_then(Directory::new).context("cannot found the cluster")
+}

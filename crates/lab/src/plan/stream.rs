@@ -1,0 +1,101 @@
+//! One `[[traffic]]` table: when its next operation is due, on which project, and by whom.
+
+use rand::RngExt;
+use rand::seq::IndexedRandom;
+use rand_distr::weighted::WeightedIndex;
+use rand_distr::{Distribution, Exp1};
+
+use super::people::site_weight;
+use super::{Plan, Rng};
+use crate::clock::micros;
+use crate::formats::workload::Traffic;
+
+/// How often a stream with few users looks for a project that one of them can be at home in, or away from.
+const DRAWS: usize = 64;
+
+pub(super) struct Stream {
+    pub traffic: &'static Traffic,
+    pub rng: Rng,
+    /// The only project, for `project_at`.
+    pub only: Option<u32>,
+    plan: &'static Plan,
+    due: f64,
+    until: i64,
+    projects: WeightedIndex<f64>,
+    users: Option<&'static [u32]>,
+    /// For each home, the sites from which others come.
+    visitors: Vec<Option<WeightedIndex<f64>>>,
+}
+
+impl Stream {
+    pub fn new(plan: &'static Plan, index: usize) -> Self {
+        let (setup, audience) = (&plan.setup, &plan.people.streams[index]);
+        let traffic = &setup.workload.traffic[index];
+        let visitors = |home| {
+            let comes =
+                |site| site < setup.workload.users as usize && (site != home || traffic.at_home.is_none());
+            let weight = |site| if comes(site) { site_weight(setup, site) } else { 0.0 };
+            WeightedIndex::new((0..setup.sites()).map(weight)).ok()
+        };
+        let busiest = audience.projects.iter().position(|share| *share > 0.0);
+        let mut stream = Self {
+            traffic,
+            rng: setup.rng("stream", index),
+            only: busiest.filter(|_| traffic.project_at.is_some()).map(|project| project as u32),
+            plan,
+            due: traffic.from_s.map_or(-plan.warmup_us(), micros) as f64,
+            until: traffic.until_s.map_or(i64::MAX, micros).min(plan.duration_us()),
+            projects: WeightedIndex::new(&audience.projects).expect("the shares add up to 1"),
+            users: audience.users.as_deref(),
+            visitors: (0..setup.sites()).map(visitors).collect(),
+        };
+        stream.step();
+        stream
+    }
+
+    /// `None` once the stream has ended.
+    pub fn due(&self) -> Option<i64> {
+        (self.due < self.until as f64).then_some(self.due.floor() as i64)
+    }
+
+    pub fn step(&mut self) {
+        let gap: f64 = Exp1.sample(&mut self.rng);
+        self.due += gap * 1e6 / self.traffic.per_s;
+    }
+
+    /// A project, or the one given, and a user who may touch it.
+    pub fn draw(&mut self, given: Option<u32>) -> (u32, u32) {
+        let at_home = self.traffic.at_home.map(|share| self.rng.random_bool(share));
+        let mut project = given.unwrap_or_else(|| self.project());
+        let Some(users) = self.users else { return (project, self.team_member(project, at_home)) };
+        let people = &self.plan.people;
+        for _ in 0..DRAWS {
+            let home = people.projects[project as usize].home;
+            let fits =
+                |user: &&u32| at_home.is_none_or(|at_home| at_home == (people.site_of(**user) == home));
+            if let Some(user) = users.choose(&mut self.rng).filter(fits) {
+                return (project, *user);
+            }
+            project = given.unwrap_or_else(|| self.project());
+        }
+        (project, users[self.rng.random_range(0..users.len())])
+    }
+
+    fn project(&mut self) -> u32 {
+        self.projects.sample(&mut self.rng) as u32
+    }
+
+    fn team_member(&mut self, project: u32, at_home: Option<bool>) -> u32 {
+        let project = &self.plan.people.projects[project as usize];
+        let stays = at_home == Some(true) && !project.team[project.home].is_empty();
+        let visitors = self.visitors[project.home].as_ref().filter(|_| !stays);
+        let site = visitors.map_or(project.home, |sites| sites.sample(&mut self.rng));
+        // The first site is the one that is sure to have a user.
+        *project.team[site].choose(&mut self.rng).unwrap_or(&project.team[0][0])
+    }
+
+    /// Whether the stream may touch this project.
+    pub fn covers(&self, project: u32) -> bool {
+        self.projects.weight(project as usize).is_some_and(|share| share > 0.0)
+    }
+}

@@ -1,0 +1,81 @@
+//! A bare echo between each two sites. It crosses the links and the delay that the cluster's messages do,
+//! with no protocol behind it and no fault, so it shows how late the network itself is.
+
+use std::sync::{Arc, mpsc};
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use keel_machine::{Link, Peer};
+use keel_net::{Dialled, Endpoint, Inbox, LinkEvent, Network};
+use keel_proof::SiteId;
+use keel_wire::reply::{Declined, Reply};
+use keel_wire::{Lane, Message, Tag};
+
+use super::{Builtin, Reach, at_site};
+use crate::clock::{Clock, SECOND};
+use crate::formats::run_info::Echo;
+use crate::plan::Plan;
+
+const PING_US: i64 = SECOND / 5;
+
+/// How long to wait for the last answers.
+const GRACE: Duration = Duration::from_millis(500);
+
+struct Mirror(Network);
+
+/// Runs this machine's ends until the measured run is over.
+pub async fn echoes(plan: &'static Plan, clock: Clock) -> Result<Vec<Echo>> {
+    let sites = (0..plan.setup.sites()).filter(|site| plan.echo(*site).machine == plan.setup.me);
+    let ends = sites.map(|site| at_site(plan, site, move || one_end(plan, site, clock)));
+    Ok(futures_util::future::try_join_all(ends).await?.concat())
+}
+
+async fn one_end(plan: &'static Plan, site: usize, clock: Clock) -> Result<Vec<Echo>> {
+    answer(plan, site)?;
+    let (sender, heard) = mpsc::channel();
+    let links: Vec<Dialled> =
+        (site + 1..plan.setup.sites()).map(|to| dial(plan, site, to, clock, sender.clone())).collect();
+    for due in (clock.now().max(-3 * SECOND)..plan.duration_us()).step_by(PING_US as usize) {
+        clock.reach(due).await;
+        for link in &links {
+            link.send(&Message::Reply(Tag(clock.now().cast_unsigned()), Reply::Declined(Declined::Busy)));
+        }
+    }
+    tokio::time::sleep(GRACE).await;
+    Ok(heard.try_iter().collect())
+}
+
+fn answer(plan: &Plan, site: usize) -> Result<()> {
+    let (setup, seat) = (&plan.setup, plan.echo(site));
+    let endpoint = Endpoint::server(plan.directory.cluster, &seat.identity(setup), &seat.record(setup));
+    let wan = Builtin { reach: Reach::of(plan, &seat), clock: Arc::default() };
+    let mirror = Arc::new(Mirror(Network::new(endpoint, Arc::clone(&plan.directory), Some(Arc::new(wan)))));
+    let address = seat.listen_address(setup);
+    let listener = keel_net::listen(&address).with_context(|| format!("cannot listen on {address}"))?;
+    mirror.0.serve(listener, Arc::clone(&mirror));
+    Ok(())
+}
+
+fn dial(plan: &'static Plan, from: usize, to: usize, clock: Clock, heard: mpsc::Sender<Echo>) -> Dialled {
+    let endpoint = Endpoint::client(plan.directory.cluster, &keel_net::random_key(), SiteId(from as u16));
+    // What is sent before the first answer comes has waited for the handshake.
+    let mut open_since = None;
+    endpoint.link(&plan.echo(to).record(&plan.setup), Lane::Votes, move |event| match event {
+        LinkEvent::Message(Message::Reply(Tag(sent), _)) => {
+            let (at_us, now) = (sent.cast_signed(), clock.now());
+            if at_us >= *open_since.get_or_insert(now.max(0)) {
+                let (from, to) = (plan.site_name(from).into(), plan.site_name(to).into());
+                let _ = heard.send(Echo { from, to, at_us, round_trip_us: now - at_us });
+            }
+        }
+        _ => open_since = None,
+    })
+}
+
+impl Inbox for Mirror {
+    async fn deliver(&self, from: Peer, message: Message, _bytes: usize) {
+        self.0.send(from, &message);
+    }
+
+    fn gone(&self, _link: Link) {}
+}
