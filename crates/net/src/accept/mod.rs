@@ -8,6 +8,7 @@ mod reader;
 
 use std::collections::{BTreeMap, HashMap};
 use std::convert::Infallible;
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::time::{Duration, Instant};
@@ -32,6 +33,8 @@ use crate::wan::Path;
 use crate::{Endpoint, Frame, LinkError, Meter, Refusal, Wan, frame, socket, tls};
 
 const HANDSHAKES: usize = 1024;
+
+const BETWEEN_WARNINGS: Duration = Duration::from_secs(10);
 
 /// What all clients together may hold in large frames that the inbox has not yet taken.
 const ARRIVING_BYTES: usize = 128 * 1024 * 1024;
@@ -61,6 +64,7 @@ pub(crate) struct Acceptor<I> {
     servers: Mutex<HashMap<(ServerId, Lane, u8), Lease>>,
     clients: Arc<Clients>,
     arriving: Semaphore,
+    warned: Mutex<Option<Instant>>,
 }
 
 impl<I: Inbox> Acceptor<I> {
@@ -72,9 +76,9 @@ impl<I: Inbox> Acceptor<I> {
         inbox: Arc<I>,
     ) -> Self {
         let (tls, meter) = (endpoint.credentials.acceptor(), Arc::clone(endpoint.meter()));
-        let (handshakes, servers) = Default::default();
+        let (handshakes, servers, warned) = Default::default();
         let arriving = Semaphore::new(ARRIVING_BYTES);
-        Self { tls, meter, directory, wan, inbox, handshakes, servers, clients, arriving }
+        Self { tls, meter, directory, wan, inbox, handshakes, servers, clients, arriving, warned }
     }
 
     pub async fn run(self: Arc<Self>, listener: TcpListener) {
@@ -84,13 +88,7 @@ impl<I: Inbox> Acceptor<I> {
                     let acceptor = Arc::clone(&self);
                     tokio::spawn(async move {
                         let Err(error) = acceptor.attend(number, stream).await;
-                        match error {
-                            LinkError::Closed | LinkError::Idle | LinkError::TimedOut => {
-                                tracing::debug!("{address} {error}");
-                            }
-                            LinkError::Refused(why) => tracing::warn!("refused {address}: {why}"),
-                            _ => tracing::warn!("{address} {error}"),
-                        }
+                        acceptor.log(address, &error);
                     });
                 }
                 Err(error) => {
@@ -98,6 +96,20 @@ impl<I: Inbox> Acceptor<I> {
                     sleep(Duration::from_millis(100)).await;
                 }
             }
+        }
+    }
+
+    /// Anyone can connect, so nobody may be able to fill the log by it.
+    fn log(&self, address: SocketAddr, error: &LinkError) {
+        let mut warned = self.warned.lock();
+        let everyday = matches!(error, LinkError::Closed | LinkError::Idle | LinkError::TimedOut);
+        if everyday || warned.is_some_and(|warned| warned.elapsed() < BETWEEN_WARNINGS) {
+            return tracing::debug!("{address} {error}");
+        }
+        *warned = Some(Instant::now());
+        match error {
+            LinkError::Refused(why) => tracing::warn!("refused {address}: {why}"),
+            _ => tracing::warn!("{address} {error}"),
         }
     }
 

@@ -1,0 +1,100 @@
+//! What a real server does for a machine, seen by a probe that the lab's hook puts in the ring's place.
+
+use std::collections::BTreeMap;
+use std::sync::mpsc;
+use std::time::Duration;
+
+use keel_machine::{Action, Input, Instant, Machine, Notice, Now, Part, Ticket, Write};
+use keel_net::random_key;
+use keel_proof::{Administrators, Hash, Layout, RingId, Role, SecretKey, ServerId, Site, SiteId, Time};
+use keel_server::{Config, Error, Folder, Hooks, Server};
+
+const SIGN: Duration = Duration::from_millis(30);
+const SYNC: Duration = Duration::from_millis(20);
+const LIFE: Duration = Duration::from_millis(50);
+
+/// Asks for two signatures and a sync, and reports the answers. Some time after the last, it panics.
+struct Probe {
+    key: SecretKey,
+    started: Option<Instant>,
+    awaited: usize,
+    dies: Option<Instant>,
+    report: mpsc::Sender<(Duration, Input)>,
+}
+
+impl Machine for Probe {
+    fn handle(&mut self, now: Now, input: Input, _: &mut Vec<Action>) {
+        if matches!(input, Input::Signed(_) | Input::Synced(_)) {
+            self.report.send((now.instant.since(self.started.unwrap()), input)).unwrap();
+            self.awaited -= 1;
+            self.dies = (self.awaited == 0).then(|| now.instant + LIFE);
+        }
+    }
+
+    fn poll(&mut self, now: Now, out: &mut Vec<Action>) {
+        assert!(self.dies.is_none_or(|dies| now.instant < dies), "the probe's time is up");
+        if self.started.is_none() {
+            self.started = Some(now.instant);
+            out.extend([1, 2].map(|byte| Action::Sign(self.key.clone(), Hash([byte; 32]))));
+            out.extend([Action::Write(Write::Record(vec![1].into())), Action::Sync(Ticket(7))]);
+            out.push(Action::Notice(Notice::Rare(RingId(0), "probed")));
+        }
+    }
+
+    fn deadline(&self) -> Option<Instant> {
+        self.dies
+    }
+}
+
+/// One primary of a cluster whose other three never start.
+fn found(folder: &Folder) {
+    let (identity, first_key) = (random_key(), random_key());
+    let (mut sites, mut servers, mut voting) = (Vec::new(), Vec::new(), BTreeMap::new());
+    for number in 0..4 {
+        let (id, site, name) = (ServerId(number.into()), SiteId(number), number.to_string());
+        let ours = |key: &SecretKey| if number == 0 { key.public() } else { random_key().public() };
+        let (role, address) = (Role::Primary, "127.0.0.1:0".into());
+        sites.push(Site { id: site, name: name.clone(), round_trips_ms: Vec::new() });
+        servers.push(keel_proof::Server { id, name, site, role, address, identity: ours(&identity) });
+        voting.insert(id, ours(&first_key));
+    }
+    let administrators = Administrators { keys: [random_key().public()].into(), threshold: 1 };
+    let layout = Layout { name: "test".into(), time: Time(0), administrators, sites, servers, voting };
+    let config =
+        Config { sign_ms: SIGN.as_millis() as u64, sync_ms: SYNC.as_millis() as u64, ..Config::default() };
+    folder.create(&identity, Some(&first_key)).unwrap();
+    folder.join(&layout.found().unwrap(), &config).unwrap();
+    assert!(matches!(folder.create(&identity, Some(&first_key)), Err(Error::AlreadyCreated(_))));
+}
+
+#[test]
+fn a_server_signs_in_turn_syncs_keeps_time_and_stops_on_a_panic() {
+    let temporary = tempfile::tempdir().unwrap();
+    let (folder, key, (report, answers)) = (Folder::new(temporary.path()), random_key(), mpsc::channel());
+    found(&folder);
+    let expected = [1, 2].map(|byte| key.sign(&Hash([byte; 32])));
+    let probe =
+        move || Probe { key: key.clone(), started: None, awaited: 3, dies: None, report: report.clone() };
+    let hooks = Hooks {
+        wrap: Some(Box::new(
+            move |part, _, _, real| if part == Part::Ring { Box::new(probe()) } else { real },
+        )),
+        ..Hooks::default()
+    };
+    let server = Server::start(&folder, hooks).unwrap();
+    let counters = server.counters();
+    assert!(matches!(server.wait(), Error::Panicked(thread) if thread == "ring"));
+
+    assert_eq!(counters.snapshot()["rare.probed"], 1);
+    let mut signatures = Vec::new();
+    for (after, answer) in answers.try_iter() {
+        match answer {
+            Input::Signed(signature) => {
+                signatures.push(signature);
+                assert!(after >= SIGN * signatures.len() as u32);
+            }
+            other => assert!(matches!(other, Input::Synced(Ticket(7))) && after >= SYNC),
+        }
+    }
+    assert_eq!(signatures, expected);
+}
