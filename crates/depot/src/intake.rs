@@ -40,7 +40,6 @@ pub struct Intake {
     watches: BTreeMap<ChunkId, BTreeMap<Client, PublicKey>>,
     watches_by_user: BTreeMap<PublicKey, usize>,
     unsynced: VecDeque<(Ticket, Event)>,
-    ticket: Ticket,
 }
 
 /// Where an upload's replies go.
@@ -195,13 +194,13 @@ impl Intake {
     }
 
     fn advance_claims(&mut self, now: Instant, yard: &mut Yard, out: &mut Vec<Action>) {
-        let (ticket, waiting) = (Ticket(self.ticket.0 + 1), self.unsynced.len());
+        let mut complete = Vec::new();
         self.claims.retain(|client, claim| {
             let progress = claim.gathering.advance(now, &mut Shift::of(CLAIM_STEPS), yard, out);
             match &progress {
                 Ok(Progress::Waiting) => {}
                 Ok(Progress::OutOfSteps) => self.stirred = true,
-                Ok(Progress::Complete) => self.unsynced.push_back((ticket, claim.stored.clone())),
+                Ok(Progress::Complete) => complete.push(claim.stored.clone()),
                 Err(failure) => out.push(client.reply(Reply::Declined(match failure {
                     Failure::Unavailable => Declined::NoContent,
                     Failure::Busy => Declined::Busy,
@@ -211,9 +210,9 @@ impl Intake {
             }
             matches!(progress, Ok(Progress::Waiting | Progress::OutOfSteps))
         });
-        if self.unsynced.len() > waiting {
-            self.ticket = ticket;
-            out.push(Action::Sync(ticket));
+        if !complete.is_empty() {
+            let ticket = yard.shelf.sync(out);
+            self.unsynced.extend(complete.into_iter().map(|stored| (ticket, stored)));
         }
     }
 }

@@ -120,11 +120,12 @@ impl Machine for Depot {
         // After all that reads the shelf, which shows a discard only once it has been carried out.
         self.census.poll(now, yard, out);
         yard.fetcher.ask(now, out);
-        yard.shelf.tidy(now);
+        yard.shelf.tidy(now, out);
     }
 
     fn deadline(&self) -> Option<Instant> {
         let background = [self.fill.deadline(), self.census.deadline(), Some(self.scrub.deadline())];
-        [self.intake.deadline(), self.yard.fetcher.deadline()].into_iter().chain(background).flatten().min()
+        let foreground = [self.intake.deadline(), self.yard.fetcher.deadline(), self.yard.shelf.deadline()];
+        foreground.into_iter().chain(background).flatten().min()
     }
 }

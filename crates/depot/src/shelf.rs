@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use keel_machine::{Action, Disk, Instant, Kept, Write};
+use keel_machine::{Action, Disk, Instant, Kept, Ticket, Write};
 use keel_proof::content::ChunkId;
 use keel_proof::{Blob, Time};
 
@@ -12,16 +12,22 @@ use keel_proof::{Blob, Time};
 const RECENT_FOR: Duration = Duration::from_secs(2);
 const RECENT_BYTES: usize = 32 * 1024 * 1024;
 
+/// What no receipt waits for is synced all the same, or a power cut would undo a repair.
+const SYNC_WITHIN: Duration = Duration::from_secs(1);
+
 pub struct Shelf {
     pub disk: Arc<dyn Disk>,
     recent: BTreeMap<ChunkId, (Blob, Time)>,
     arrivals: VecDeque<(Instant, ChunkId)>,
     recent_bytes: usize,
+    ticket: Ticket,
+    sync_by: Option<Instant>,
 }
 
 impl Shelf {
     pub fn new(disk: Arc<dyn Disk>) -> Self {
-        Self { disk, recent: BTreeMap::new(), arrivals: VecDeque::new(), recent_bytes: 0 }
+        let (recent, arrivals, ticket) = Default::default();
+        Self { disk, recent, arrivals, recent_bytes: 0, ticket, sync_by: None }
     }
 
     pub fn kept(&self, id: &ChunkId) -> Option<Kept> {
@@ -51,11 +57,25 @@ impl Shelf {
             self.recent_bytes += weight(&bytes);
             self.recent.insert(id, (bytes, until));
             self.arrivals.push_back((now, id));
+            self.sync_by.get_or_insert(now + SYNC_WITHIN);
         }
     }
 
+    pub fn sync(&mut self, out: &mut Vec<Action>) -> Ticket {
+        (self.ticket, self.sync_by) = (Ticket(self.ticket.0 + 1), None);
+        out.push(Action::Sync(self.ticket));
+        self.ticket
+    }
+
+    pub fn deadline(&self) -> Option<Instant> {
+        self.sync_by
+    }
+
     /// Call it last in a poll: until then, the disk may not show what was written.
-    pub fn tidy(&mut self, now: Instant) {
+    pub fn tidy(&mut self, now: Instant, out: &mut Vec<Action>) {
+        if self.sync_by.is_some_and(|by| by <= now) {
+            self.sync(out);
+        }
         while let Some(&(at, id)) = self.arrivals.front()
             && (self.recent_bytes > RECENT_BYTES || now.since(at) > RECENT_FOR)
         {

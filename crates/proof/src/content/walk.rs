@@ -48,10 +48,9 @@ impl Walk {
     }
 
     /// For keeping: every chunk at least once. A repeated subtree is skipped, so the work is in
-    /// proportion to the indexes that exist, whatever size they claim.
+    /// proportion to the indexes that exist, whatever size they claim. An empty file has no chunk to keep.
     pub fn distinct(content: Content) -> Result<Self, Invalid> {
-        content.check_shape()?;
-        Ok(Self { range: 0..content.size, ahead: vec![(0, content)], opened: Some(BTreeSet::new()) })
+        Ok(Self { opened: Some(BTreeSet::new()), ..Self::range(content, 0..content.size)? })
     }
 
     /// `None` at the end. A data chunk is told once; an index until it is opened.

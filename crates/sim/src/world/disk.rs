@@ -49,6 +49,7 @@ struct Contents {
     checkpoints: BTreeMap<RingId, Checkpoint>,
     /// Of the checkpoints that verified at the last start, or were made since.
     heights: BTreeMap<RingId, Height>,
+    nearly_full: bool,
 }
 
 #[derive(Clone, Default)]
@@ -158,6 +159,10 @@ impl SimulatedDisk {
         }
     }
 
+    pub fn fill(&self) {
+        self.contents.lock().nearly_full = true;
+    }
+
     pub fn damage(&self, damage: Damage, dice: &mut Dice) {
         let contents = &mut *self.contents.lock();
         match damage {
@@ -219,7 +224,7 @@ impl Disk for SimulatedDisk {
     }
 
     fn nearly_full(&self) -> bool {
-        false
+        self.contents.lock().nearly_full
     }
 }
 

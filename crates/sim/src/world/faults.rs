@@ -124,6 +124,12 @@ impl Sim {
         self.change(*server, |host| host.disk = disk.copy());
     }
 
+    /// The server runs on, and is told that its disk is nearly full.
+    pub fn fill_disk(&mut self, server: ServerId) {
+        self.tell_of(format_args!("s{server}'s disk is nearly full"));
+        self.change(server, |host| host.disk.fill());
+    }
+
     /// The server runs on.
     pub fn back_up(&mut self, server: ServerId) -> Backup {
         self.tell_of(format_args!("s{server}'s disk is backed up"));

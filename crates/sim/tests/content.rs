@@ -1,0 +1,289 @@
+//! Large content: the way that it takes, and receipts against crashes, handovers and the collector.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::rc::Rc;
+use std::time::Duration;
+
+use keel_adversary::Attack;
+use keel_client::Error;
+use keel_client::core::Recency;
+use keel_proof::content::{Content, split};
+use keel_proof::{Blob, Condition, Hash, Metadata, Op, Outcome, Receipt, RingId, ServerId, SiteId};
+use keel_sim::{Ask, CallId, Damage, Detail, Node, Shape, Sim, Told, key};
+use keel_wire::Message;
+use keel_wire::depot::{Step, ToDepot, Transfer};
+use keel_wire::ring::ToRing;
+
+const ONE_CHUNK: usize = 900_000;
+const MANY_CHUNKS: usize = 3_000_000;
+
+/// The user and the member at the first project's home.
+const USER: usize = 1;
+const HOME: ServerId = ServerId(1);
+
+fn secs(seconds: u64) -> Duration {
+    Duration::from_secs(seconds)
+}
+
+/// Every member has heard that the users may write.
+fn cluster(shape: Shape) -> Sim {
+    let mut sim = Sim::new(1, shape, Detail::Faults);
+    sim.run_for(secs(3));
+    sim
+}
+
+fn noise(seed: usize, length: usize) -> Blob {
+    Vec::from_iter((0..length / 32).flat_map(|at| Hash::of("noise", &(seed, at)).0)).into()
+}
+
+fn begin_save(sim: &mut Sim, bytes: &Blob) -> CallId {
+    sim.ask(USER, Ask::Save(sim.file("large"), bytes.clone(), Condition::Always))
+}
+
+/// How long it took.
+#[track_caller]
+fn save(sim: &mut Sim, bytes: &Blob) -> Duration {
+    let (began, call) = (sim.now(), begin_save(sim, bytes));
+    saved(sim, call);
+    sim.now() - began
+}
+
+#[track_caller]
+fn saved(sim: &mut Sim, call: CallId) {
+    let call = sim.wait(call);
+    assert!(matches!(call.outcome(), Some(Outcome::Saved(_))), "{:?}", call.ended);
+}
+
+fn not_stored(sim: &mut Sim, call: CallId) -> String {
+    match &sim.wait(call).ended {
+        Some((_, Err(error @ Error::NotStored(_)))) => error.to_string(),
+        other => panic!("{other:?}"),
+    }
+}
+
+fn holders(sim: &Sim, bytes: &Blob) -> Vec<ServerId> {
+    let chunks = split(bytes.clone()).1;
+    let holds =
+        |server: &ServerId| chunks.iter().all(|chunk| sim.holds(*server, sim.projects[0], chunk.hash));
+    sim.shape.primaries().into_iter().filter(holds).collect()
+}
+
+fn carried(message: &Message) -> Option<&Blob> {
+    match message {
+        Message::Depot(
+            ToDepot::Upload(_, Step::Put { bytes, .. })
+            | ToDepot::Member { message: Transfer::Push { bytes, .. } | Transfer::Here(bytes), .. },
+        ) => Some(bytes),
+        _ => None,
+    }
+}
+
+/// Loses every submitted update from now on, and shows the receipts of the last.
+fn hold_back_updates(sim: &mut Sim) -> Rc<RefCell<Vec<Receipt>>> {
+    let receipts = Rc::<RefCell<Vec<Receipt>>>::default();
+    let seen = Rc::clone(&receipts);
+    sim.lose(move |from, _, message| match (from, message) {
+        (Node::User(_), Message::Ring(ToRing::Submit { update, .. })) => {
+            seen.replace(update.entry.receipts.clone());
+            true
+        }
+        _ => false,
+    });
+    receipts
+}
+
+/// Starts a save, and stops at the moment when it has its receipts.
+fn claim(sim: &mut Sim, bytes: &Blob) -> (CallId, Vec<Receipt>) {
+    let (receipts, call) = (hold_back_updates(sim), begin_save(sim, bytes));
+    assert!(sim.run_until(secs(20), |_| !receipts.borrow().is_empty()));
+    (call, receipts.take())
+}
+
+#[test]
+fn each_byte_leaves_the_client_once_and_reaches_each_member_once() {
+    for length in [ONE_CHUNK, MANY_CHUNKS] {
+        let (mut sim, bytes) = (cluster(Shape::tolerating(2)), noise(0, length));
+        let hops = Rc::<RefCell<BTreeMap<(Node, Node), usize>>>::default();
+        let seen = Rc::clone(&hops);
+        sim.lose(move |from, to, message| {
+            carried(message)
+                .inspect(|bytes| *seen.borrow_mut().entry((from, to)).or_default() += bytes.len());
+            false
+        });
+        save(&mut sim, &bytes);
+        sim.run_for(secs(5));
+        let hops = hops.take();
+        assert_eq!((holders(&sim, &bytes).len(), hops.len()), (7, 7), "{hops:?}");
+        assert_eq!(hops.keys().filter(|(from, _)| *from == Node::User(USER)).count(), 1);
+        assert!(hops.values().all(|moved| *moved < length + 1000), "{hops:?}");
+        assert_eq!(sim.check(), Ok(()));
+    }
+}
+
+#[test]
+fn one_chunk_costs_under_two_round_trips_to_the_quorum_more_than_a_small_save() {
+    let mut sim = cluster(Shape::tolerating(2));
+    let mut round_trips = Vec::from_iter((0..7).map(|site| 2 * sim.directory.delay(SiteId(1), SiteId(site))));
+    round_trips.sort();
+    let small = save(&mut sim, &noise(0, 4096));
+    assert!(save(&mut sim, &noise(1, ONE_CHUNK)) < small + 2 * round_trips[4]);
+}
+
+#[test]
+fn relays_that_drop_chunks_cost_time_and_are_then_passed_over() {
+    for length in [ONE_CHUNK, MANY_CHUNKS] {
+        let mut sim = cluster(Shape::tolerating(2));
+        sim.lose(|from, _, message| from == Node::Server(HOME) && carried(message).is_some());
+        let first = save(&mut sim, &noise(0, length));
+        assert!(save(&mut sim, &noise(1, length)) < first);
+        assert_eq!(sim.check(), Ok(()));
+    }
+}
+
+#[test]
+fn members_that_lie_or_say_nothing_cost_time_only() {
+    for attack in [Attack::Lie, Attack::Silent, Attack::Mutate, Attack::FalseBusy] {
+        let mut sim = cluster(Shape::tolerating(2));
+        sim.attack(&[HOME, ServerId(2), ServerId(7), ServerId(8)], attack);
+        for length in [ONE_CHUNK, MANY_CHUNKS] {
+            let bytes = noise(length, length);
+            save(&mut sim, &bytes);
+            let read = sim.call(0, Ask::read(sim.file("large"), Recency::Fresh));
+            assert!(matches!(read.told(), Some(Told::Found(_, read)) if *read == bytes), "{attack:?}");
+        }
+        assert_eq!(sim.check(), Ok(()));
+    }
+}
+
+#[test]
+fn what_a_receipt_vouches_for_outlives_a_power_cut_at_that_moment() {
+    for length in [ONE_CHUNK, MANY_CHUNKS] {
+        let mut sim = cluster(Shape { sync_time: Duration::from_millis(200), ..Shape::tolerating(1) });
+        let bytes = noise(0, length);
+        let (call, receipts) = claim(&mut sim, &bytes);
+        sim.shape.primaries().into_iter().for_each(|server| sim.cut_power(server));
+        assert!(receipts.iter().all(|receipt| holders(&sim, &bytes).contains(&receipt.server)));
+        sim.shape.primaries().into_iter().for_each(|server| sim.start(server));
+        sim.reconnect();
+        saved(&mut sim, call);
+        assert_eq!(sim.check(), Ok(()));
+    }
+}
+
+#[test]
+fn the_receipt_of_a_member_that_lost_its_disk_is_replaced_after_the_handover() {
+    let (mut sim, bytes) = (cluster(Shape::tolerating(1)), noise(0, MANY_CHUNKS));
+    let (call, receipts) = claim(&mut sim, &bytes);
+    let (wiped, since) = (receipts[0].server, sim.now());
+    sim.wipe(wiped);
+    sim.start(wiped);
+    assert!(sim.run_until(secs(20), |sim| sim.has_voted_since(wiped, since + secs(1))));
+    sim.trust_disk_again(wiped);
+    sim.reconnect();
+    saved(&mut sim, call);
+    assert_eq!(sim.check(), Ok(()));
+}
+
+#[test]
+fn an_abandoned_upload_is_collected_by_the_rings_time_and_by_no_clock() {
+    let mut sim = cluster(Shape { secondaries: Vec::new(), ..Shape::tolerating(1) });
+    let kept = noise(0, MANY_CHUNKS);
+    let abandoned: Blob = [&kept[..], &noise(1, MANY_CHUNKS)].concat().into();
+    save(&mut sim, &kept);
+    let (_, receipts) = claim(&mut sim, &abandoned);
+    let [hasty, restarted, _] = [0, 1, 2].map(|nth| receipts[nth].server);
+
+    // The lease is 10 minutes in the simulator, and the receipt half of that.
+    sim.set_clock(hasty, 7 * 24 * 3600 * 1000);
+    sim.run_for(secs(30));
+    sim.cut_power(restarted);
+    sim.start(restarted);
+    sim.run_for(secs(300));
+    assert_eq!(holders(&sim, &abandoned).len(), 4);
+
+    sim.isolate(&[Node::Server(hasty)]);
+    sim.run_for(secs(330));
+    assert_eq!(holders(&sim, &abandoned), [hasty]);
+    assert_eq!(holders(&sim, &kept).len(), 4);
+
+    sim.reconnect();
+    sim.set_clock(hasty, 0);
+    assert!(sim.run_until(secs(60), |sim| sim.rare["chunk collected"].is_multiple_of(4)));
+    sim.run_for(secs(30));
+    assert_eq!((holders(&sim, &abandoned).len(), holders(&sim, &kept).len()), (0, 4));
+    assert_eq!(sim.check(), Ok(()));
+}
+
+#[test]
+fn a_member_fills_in_what_it_missed_even_if_it_restarts_first() {
+    let (mut sim, bytes, left_out) = (cluster(Shape::tolerating(1)), noise(0, MANY_CHUNKS), ServerId(3));
+    sim.lose(move |_, to, message| to == Node::Server(left_out) && matches!(message, Message::Depot(_)));
+    save(&mut sim, &bytes);
+    sim.run_for(secs(25));
+    assert_eq!(holders(&sim, &bytes).len(), 3);
+    sim.cut_power(left_out);
+    sim.reconnect();
+    sim.start(left_out);
+    assert!(sim.run_until(secs(20), |sim| sim.holds_all(left_out)));
+}
+
+#[test]
+fn the_scrub_mends_chunks_that_nobody_reads() {
+    let mut sim = cluster(Shape::tolerating(1));
+    for (seed, length) in [MANY_CHUNKS, ONE_CHUNK].into_iter().chain([4096; 20]).enumerate() {
+        save(&mut sim, &noise(seed, length));
+    }
+    sim.run_for(secs(25));
+    sim.damage(HOME, Damage::Chunks);
+    sim.start(HOME);
+    assert!(!sim.holds_all(HOME));
+    sim.run_for(secs(20));
+    assert!(sim.holds_all(HOME) && sim.rare.contains_key("chunk damaged"));
+}
+
+#[test]
+fn only_a_writer_may_upload() {
+    let mut sim = cluster(Shape::tolerating(1));
+    let grants = vec![(key("user", USER as u32).public(), Some(keel_proof::Right::Read))];
+    sim.call(0, Ask::Administer(sim.file(""), Op::Share { grants }));
+    sim.run_for(secs(1));
+    for bytes in [noise(0, ONE_CHUNK), noise(1, MANY_CHUNKS)] {
+        let call = begin_save(&mut sim, &bytes);
+        assert!(not_stored(&mut sim, call).contains("you may not write"));
+        assert_eq!(holders(&sim, &bytes), []);
+    }
+}
+
+#[test]
+fn no_receipt_is_given_for_chunks_that_are_withheld_or_of_another_size() {
+    let (mut sim, bytes) = (cluster(Shape::tolerating(1)), noise(0, ONE_CHUNK));
+    save(&mut sim, &bytes);
+    let (kept, withheld) = (Content::of_chunk(&bytes), split(noise(1, MANY_CHUNKS)).0);
+    for (content, why) in [
+        (withheld, "could not get the content"),
+        (Content { size: kept.size - 1, ..kept }, "not of the size"),
+        (Content { depth: 1, ..kept }, "does not describe"),
+    ] {
+        let op = Op::Save { condition: Condition::Always, content, metadata: Metadata::new() };
+        let call = sim.ask(USER, Ask::Administer(sim.file("hollow"), op));
+        assert!(not_stored(&mut sim, call).contains(why), "{why}");
+    }
+    assert_eq!(sim.leader(RingId(1)), HOME);
+}
+
+#[test]
+fn full_members_decline_content_and_keep_voting() {
+    let mut sim = cluster(Shape::tolerating(1));
+    sim.fill_disk(HOME);
+    save(&mut sim, &noise(0, ONE_CHUNK));
+    save(&mut sim, &noise(1, MANY_CHUNKS));
+    sim.fill_disk(ServerId(2));
+    for bytes in [noise(2, ONE_CHUNK), noise(3, MANY_CHUNKS)] {
+        let call = begin_save(&mut sim, &bytes);
+        assert!(not_stored(&mut sim, call).contains("out of disk space"));
+    }
+    let delete = sim.call(USER, Ask::Delete(sim.file("large"), Condition::Always));
+    assert!(matches!(delete.outcome(), Some(Outcome::Saved(_))));
+    assert_eq!(sim.check(), Ok(()));
+}
