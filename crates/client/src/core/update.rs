@@ -223,7 +223,7 @@ impl Update {
 
 /// Once 2f+1 members say this, waiting is futile. It is still no outcome.
 fn rejects(trouble: &Trouble, epoch: Epoch) -> bool {
-    matches!(trouble, Trouble::Declined(Declined::Invalid(judged_in, _)) if *judged_in == epoch)
+    matches!(trouble, Trouble::Declined(Declined::Invalid(judged_in, _)) if *judged_in >= epoch)
 }
 
 impl Errand for Update {
