@@ -8,8 +8,10 @@ use flate2::Compression;
 use flate2::write::GzEncoder;
 use serde_json::{Value, json};
 
-use super::Promise::*;
-use super::*;
+use super::broken;
+use crate::check::Promise::*;
+use crate::check::{Tolerance, judge};
+use crate::formats::history::History;
 
 const TOLERANCE: Tolerance = Tolerance { slack_us: 0, lag_us: Some(1000) };
 
@@ -67,11 +69,6 @@ fn doctored(target: &str, changes: Value) -> String {
     let mut lines = truth();
     amend(&mut lines.iter_mut().find(|(name, _)| *name == target).unwrap().1, changes);
     lines.iter().map(|(_, line)| format!("{line}\n")).collect()
-}
-
-fn broken(lines: &str, tolerance: Tolerance) -> BTreeSet<Promise> {
-    let history = History::parse("history.jsonl", lines.as_bytes()).unwrap();
-    judge(&history, tolerance).breaches.iter().map(|breach| breach.promise).collect()
 }
 
 fn hash(content: u8) -> String {

@@ -1,0 +1,14 @@
+//! The checker must catch every wrong history, and accuse no right one.
+
+mod doctored;
+mod model;
+
+use std::collections::BTreeSet;
+
+use super::{Promise, Tolerance, judge};
+use crate::formats::history::History;
+
+fn broken(lines: &str, tolerance: Tolerance) -> BTreeSet<Promise> {
+    let history = History::parse("history.jsonl", lines.as_bytes()).unwrap();
+    judge(&history, tolerance).breaches.iter().map(|breach| breach.promise).collect()
+}
