@@ -60,9 +60,10 @@ impl Network {
         self.dialled.write().retain(|(server, _), _| old.servers.get(server) == new.servers.get(server));
     }
 
-    /// Beyond this many connections of clients, new ones are refused.
-    pub fn limit_clients(&self, most: usize) {
-        self.clients.limit(most);
+    /// Beyond this many connections of clients, new ones are refused. Beyond this many bytes of replies
+    /// that they have not read, new replies are dropped.
+    pub fn limit_clients(&self, most: usize, reply_bytes: usize) {
+        self.clients.limit(most, reply_bytes);
     }
 
     pub fn clients(&self) -> usize {

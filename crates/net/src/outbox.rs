@@ -26,8 +26,11 @@ const ROOMY_BYTES: usize = 8 * 1024 * 1024;
 /// What a connection may queue even when its pool is spent, so that hoarders cannot silence the rest.
 const ALLOWANCE_BYTES: usize = 128 * 1024;
 
-/// The most that all of a server's clients may have waiting, beyond their allowances.
+/// The most that a group may have waiting, beyond its allowances, unless the operator says otherwise.
 const POOL_BYTES: usize = 256 * 1024 * 1024;
+
+/// A whole chunk, with its proof.
+const ONE_ANSWER_BYTES: usize = 1280 * 1024;
 
 /// The frames of one write, at most.
 const RUN_FRAMES: usize = 256;
@@ -35,8 +38,12 @@ const RUN_FRAMES: usize = 256;
 /// A peer that takes no byte for this long is dropped.
 const STALL: Duration = Duration::from_secs(10);
 
-/// The bytes that wait in a group of outboxes.
-pub(crate) type Pool = Arc<AtomicUsize>;
+/// The bytes that wait in a group of outboxes. Three quarters go to whoever comes first. The rest goes
+/// in small shares, so that connections which never read leave room for the large answers of the others.
+pub(crate) struct Pool {
+    bytes: AtomicUsize,
+    most: AtomicUsize,
+}
 
 #[derive(Default)]
 pub(crate) struct Outbox {
@@ -44,7 +51,7 @@ pub(crate) struct Outbox {
     frames: Mutex<VecDeque<(Instant, Frame)>>,
     /// Includes the run that is being written.
     bytes: AtomicUsize,
-    pool: Pool,
+    pool: Arc<Pool>,
     filled: Notify,
     drained: Notify,
 }
@@ -55,8 +62,32 @@ struct Run<'a> {
     frames: Vec<Frame>,
 }
 
+impl Default for Pool {
+    fn default() -> Self {
+        Self { bytes: AtomicUsize::new(0), most: AtomicUsize::new(POOL_BYTES) }
+    }
+}
+
+impl Pool {
+    pub fn limit(&self, most: usize) {
+        self.most.store(most, SeqCst);
+    }
+
+    /// The backlog that one outbox may have now.
+    fn share(self: &Arc<Self>) -> usize {
+        let (bytes, most) = (self.bytes.load(SeqCst), self.most.load(SeqCst));
+        if bytes < most / 4 * 3 {
+            LIMIT_BYTES
+        } else if bytes < most {
+            (most / 8 / Arc::strong_count(self)).clamp(ONE_ANSWER_BYTES, LIMIT_BYTES)
+        } else {
+            ALLOWANCE_BYTES
+        }
+    }
+}
+
 impl Outbox {
-    pub fn sharing(pool: &Pool) -> Self {
+    pub fn sharing(pool: &Arc<Pool>) -> Self {
         let mut outbox = Self::default();
         outbox.pool = Arc::clone(pool);
         outbox
@@ -67,11 +98,11 @@ impl Outbox {
         let size = frame.bytes().len();
         let mut frames = self.frames.lock();
         let backlog = self.bytes.load(SeqCst) + size;
-        if backlog > LIMIT_BYTES || (backlog > ALLOWANCE_BYTES && self.pool.load(SeqCst) > POOL_BYTES) {
+        if backlog > self.pool.share() {
             return false;
         }
         self.bytes.fetch_add(size, SeqCst);
-        self.pool.fetch_add(size, SeqCst);
+        self.pool.bytes.fetch_add(size, SeqCst);
         frames.push_back((due, frame));
         let first = frames.len() == 1;
         drop(frames);
@@ -148,7 +179,7 @@ impl Run<'_> {
 impl Drop for Run<'_> {
     fn drop(&mut self) {
         let bytes = self.bytes();
-        self.outbox.pool.fetch_sub(bytes, SeqCst);
+        self.outbox.pool.bytes.fetch_sub(bytes, SeqCst);
         if self.outbox.bytes.fetch_sub(bytes, SeqCst) >= ROOMY_BYTES {
             self.outbox.drained.notify_waiters();
         }
@@ -157,7 +188,7 @@ impl Drop for Run<'_> {
 
 impl Drop for Outbox {
     fn drop(&mut self) {
-        self.pool.fetch_sub(*self.bytes.get_mut(), SeqCst);
+        self.pool.bytes.fetch_sub(*self.bytes.get_mut(), SeqCst);
     }
 }
 
@@ -172,14 +203,16 @@ mod tests {
     }
 
     #[test]
-    fn hoarders_spend_the_pool_but_not_the_allowances_of_others() {
-        let pool = Pool::default();
+    fn hoarders_spend_the_pool_but_not_the_shares_of_others() {
+        let pool = Arc::<Pool>::default();
         let outboxes: Vec<_> = (0..20).map(|_| Outbox::sharing(&pool)).collect();
         let held: Vec<_> = outboxes.iter().map(fill).collect();
         assert!(held.iter().all(|bytes| (1..=LIMIT_BYTES).contains(bytes)));
         assert!(held.iter().sum::<usize>() <= POOL_BYTES + 20 * ALLOWANCE_BYTES);
+        let chunk = Frame::of(&vec![0u8; 1 << 20]).unwrap();
+        assert!(Outbox::sharing(&pool).push(chunk, Instant::now()));
         drop(outboxes);
-        assert_eq!(pool.load(SeqCst), 0);
+        assert_eq!(pool.bytes.load(SeqCst), 0);
     }
 
     #[tokio::test(start_paused = true)]

@@ -174,7 +174,7 @@ async fn a_dialer_is_told_what_is_wrong() {
     let refused = Caller { link, events }.ask(1).await;
     assert_eq!(refused, Err(Refusal::Version { server: VERSION, dialer: VERSION + 1 }.into()));
 
-    network.limit_clients(0);
+    network.limit_clients(0, 0);
     assert_eq!(cluster.client().ask(1).await, Err(Refusal::Full.into()));
 }
 

@@ -58,6 +58,11 @@ impl Config {
         usize::try_from(self.memory(role) / 16).unwrap_or(usize::MAX)
     }
 
+    /// For the replies that clients have not yet read.
+    pub(crate) fn reply_bytes(&self, role: Role) -> usize {
+        usize::try_from(self.memory(role) / 4).unwrap_or(usize::MAX)
+    }
+
     /// A quarter of the open files is kept for the disk and for other servers.
     pub(crate) fn most_clients(&self, role: Role, open_files: u64) -> usize {
         usize::try_from((self.memory(role) / CLIENT_BYTES).min(open_files / 4 * 3)).unwrap_or(usize::MAX)

@@ -65,7 +65,7 @@ impl Server {
             keel_net::listen(address).map_err(|error| Error::Listen { address: address.clone(), error })?;
         let endpoint = Endpoint::server(directory.cluster, &identity, &me);
         let network = Arc::new(Network::new(endpoint, Arc::clone(&directory), hooks.wan));
-        network.limit_clients(config.most_clients(me.role, open_files));
+        network.limit_clients(config.most_clients(me.role, open_files), config.reply_bytes(me.role));
         drop(entered);
 
         let counters = Counters::new(Arc::clone(&network));

@@ -16,7 +16,7 @@ use crate::wan::Path;
 pub(crate) struct Clients {
     connected: RwLock<HashMap<u64, Client>>,
     most: AtomicUsize,
-    pool: Pool,
+    pool: Arc<Pool>,
 }
 
 struct Client {
@@ -26,7 +26,7 @@ struct Client {
 
 impl Default for Clients {
     fn default() -> Self {
-        Self { connected: RwLock::default(), most: AtomicUsize::new(16 * 1024), pool: Pool::default() }
+        Self { connected: RwLock::default(), most: AtomicUsize::new(16 * 1024), pool: Arc::default() }
     }
 }
 
@@ -53,8 +53,9 @@ impl Clients {
         })
     }
 
-    pub fn limit(&self, most: usize) {
+    pub fn limit(&self, most: usize, reply_bytes: usize) {
         self.most.store(most, Relaxed);
+        self.pool.limit(reply_bytes);
     }
 
     pub fn count(&self) -> usize {
