@@ -134,7 +134,7 @@ pub fn keel(arguments: &[&str]) -> Command {
     command
 }
 
-fn pid_in(server: &Path) -> Pid {
+pub fn pid_in(server: &Path) -> Pid {
     Pid::from_raw(fs::read_to_string(server.join("server.pid")).unwrap().trim().parse().unwrap()).unwrap()
 }
 

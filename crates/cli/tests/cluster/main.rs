@@ -5,6 +5,7 @@ mod commands;
 mod demo;
 mod faults;
 mod harness;
+mod hostile_clients;
 mod large_files;
 mod projects;
 mod writers;

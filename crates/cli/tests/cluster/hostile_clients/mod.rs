@@ -1,0 +1,206 @@
+//! Hostile clients cannot write or read what they may not, stall a ring, or exhaust a server's memory.
+
+mod attacker;
+
+use std::fs;
+use std::sync::Arc;
+use std::time::Duration;
+
+use keel_net::{Dialled, entropy, random_key};
+use keel_proof::content::{Content, split};
+use keel_proof::{
+    ClusterId, Condition, Found, Height, Op, Outcome, Pass, Query, Refusal, Request, RequestId, RequestKey,
+    Role, Server, Verifier, VersionNumber, encode,
+};
+use keel_wire::Message;
+use keel_wire::reply::{Declined, Reply};
+use keel_wire::ring::{ToRing, Update};
+use tokio::runtime::Runtime;
+use tokio::task::JoinSet;
+
+use self::attacker::Attacker;
+use crate::harness::{Cluster, pid_in};
+use crate::writers::Writers;
+
+/// Runs an attack beside honest writers, who must get on, and lose nothing.
+fn beside_honest_writers(attack: impl FnOnce(&Runtime, Arc<Attacker>, &mut Writers)) -> Cluster {
+    let cluster = Cluster::start();
+    let mut writers = Writers::start(&cluster);
+    let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build().unwrap();
+    let attacker = Arc::new(runtime.block_on(Attacker::join(&cluster)));
+    attack(&runtime, Arc::clone(&attacker), &mut writers);
+    drop(runtime);
+    writers.audit();
+    assert!(attacker.directory.servers.values().all(|server| cluster.is_running(&server.name)));
+    cluster
+}
+
+#[test]
+fn no_request_gets_past_the_rules() {
+    beside_honest_writers(|runtime, attacker, _| {
+        runtime.block_on(async {
+            every_member_declines_what_is_invalid(&attacker).await;
+            a_stranger_gets_a_certified_refusal_and_no_bytes(&attacker).await;
+            a_request_shown_to_one_follower_applies_once_however_it_is_replayed(&attacker).await;
+        });
+    });
+}
+
+/// A member that declines a request starts no clock on it, so none of these can depose a leader.
+async fn every_member_declines_what_is_invalid(attacker: &Attacker) {
+    let save =
+        |doctor: &dyn Fn(&mut Request)| attacker.save(&attacker.writer, "forged", vec![7; 100], doctor);
+    let altered = |doctor: &dyn Fn(&mut Update)| {
+        let mut update = save(&|_| {});
+        doctor(&mut update);
+        update
+    };
+    let unsent: Content = split(vec![7; 100_000].into()).0;
+    let large = save(&|request| {
+        request.op = Op::Save { condition: Condition::Always, content: unsent, metadata: Default::default() }
+    });
+    let day = Duration::from_secs(86_400);
+    let invalid = [
+        ("a bad signature", altered(&|update| update.entry.signed.signature.0[0] ^= 1)),
+        ("a change after signing", altered(&|update| update.entry.signed.request.nonce ^= 1 << 40)),
+        ("another user's name", save(&|request| request.author = attacker.owner.key())),
+        ("another cluster", save(&|request| request.cluster = ClusterId(entropy()))),
+        ("another ring's project", save(&|request| request.key.project.0 ^= 1 << 120)),
+        ("a replay after expiry", save(&|request| request.expires = request.expires - day)),
+        ("a life without end", save(&|request| request.expires = request.expires + day)),
+        ("withheld content", altered(&|update| update.content = Default::default())),
+        ("other content", altered(&|update| update.content = vec![8; 100].into())),
+        ("large content with no receipts", Update { content: Default::default(), ..large }),
+    ];
+    for (what, update) in invalid {
+        for member in attacker.members() {
+            let reply = attacker.ask(member, &attacker.submit(update.clone())).await;
+            assert!(matches!(reply, Reply::Declined(Declined::Invalid(..))), "{what}: {reply:?}");
+        }
+    }
+    assert_eq!(attacker.version_of("forged").await, 0);
+}
+
+async fn a_stranger_gets_a_certified_refusal_and_no_bytes(attacker: &Attacker) {
+    let stranger = random_key();
+    let home = attacker.members().next().unwrap();
+    let update = attacker.save(&stranger, "trespass", vec![1], |_| {});
+    assert_eq!(outcome(attacker, home, &update).await, Outcome::Refused(Refusal::Denied));
+    assert_eq!(attacker.version_of("trespass").await, 0);
+
+    let for_another_link = Pass::new(&attacker.writer, attacker.directory.cluster, &stranger.public());
+    let in_anothers_name = Pass { user: attacker.writer.public(), ..attacker.pass(&stranger) };
+    for pass in [attacker.pass(&stranger), for_another_link, in_anothers_name] {
+        for server in attacker.directory.servers.values() {
+            let reply = attacker.ask(server, &attacker.read(pass, "hello.txt", |_| {})).await;
+            assert!(matches!(reply, Reply::Denied { .. } | Reply::Declined(_)), "{reply:?}");
+            assert!(!encode(&reply).windows(9).any(|bytes| bytes == b"hello.txt"), "a name leaked");
+        }
+    }
+}
+
+async fn a_request_shown_to_one_follower_applies_once_however_it_is_replayed(attacker: &Attacker) {
+    let update = attacker.save(&attacker.writer, "once", vec![1], |_| {});
+    let members: Vec<_> = attacker.members().collect();
+    assert_eq!(
+        outcome(attacker, members[members.len() - 1], &update).await,
+        Outcome::Saved(VersionNumber(1))
+    );
+    attacker.owner.delete(&attacker.key("once"), Condition::Always).await.unwrap();
+    for member in members {
+        assert_eq!(outcome(attacker, member, &update).await, Outcome::Saved(VersionNumber(1)));
+    }
+    assert_eq!(attacker.version_of("once").await, 2);
+}
+
+async fn outcome(attacker: &Attacker, member: &Server, update: &Update) -> Outcome {
+    let reply = attacker.ask(member, &attacker.submit(update.clone())).await;
+    let Reply::Answer { answer, .. } = reply else { panic!("{} said {reply:?}", member.name) };
+    let certificate = Verifier::default().certificate(&attacker.committee, answer.certificate).unwrap();
+    let query = Query::Outcome(update.entry.signed.request.request_key());
+    match certificate.lookup(&query, &answer.proof).unwrap().into_inner() {
+        Found::Outcome(Some(outcome)) => outcome,
+        found => panic!("{} proved {found:?}", member.name),
+    }
+}
+
+/// Messages of each kind.
+const FLOOD: usize = 20_000;
+
+type Flood = fn(&Attacker) -> Message;
+
+#[test]
+fn floods_and_deaf_connections_stall_nobody_and_take_bounded_memory() {
+    let to_members: [Flood; 4] = [
+        |attacker| attacker.submit(attacker.save(&attacker.writer, "flood", entropy().0.repeat(64), |_| {})),
+        |attacker| attacker.submit(attacker.save(&random_key(), "flood", entropy().0.to_vec(), |_| {})),
+        |attacker| {
+            let mut update = attacker.save(&attacker.writer, "flood", Vec::new(), |_| {});
+            update.entry.signed.request.nonce ^= 1 << 40;
+            attacker.submit(update)
+        },
+        |attacker| {
+            let request =
+                RequestKey { expires: keel_net::now() + Duration::from_secs(100), id: RequestId(entropy()) };
+            Message::Ring(ToRing::Await { asker: attacker.asker(), request, early: true })
+        },
+    ];
+    let to_holders: [Flood; 3] = [
+        // Unread, these answers would come to 20 GB.
+        |attacker| attacker.read(attacker.pass(&attacker.writer), "large", |_| {}),
+        |attacker| {
+            attacker.read(attacker.pass(&attacker.writer), "large", |read| read.floor = Height(u64::MAX))
+        },
+        |attacker| {
+            attacker.read(attacker.pass(&attacker.writer), "absent", |read| read.nonce = Some(entropy()))
+        },
+    ];
+    let cluster = beside_honest_writers(|runtime, attacker, writers| {
+        let _within = runtime.enter();
+        let large = entropy().0.repeat(32 * 1024).into();
+        runtime.block_on(attacker.owner.save(&attacker.key("large"), large, Condition::Always)).unwrap();
+        let members: Vec<_> = attacker.members().take(2).collect();
+        let at_home = || attacker.directory.servers.values().filter(|server| server.site == members[0].site);
+        let mut floods = JoinSet::new();
+        for flood in to_members {
+            let links = members.iter().map(|member| attacker.connect(member)).collect();
+            floods.spawn(pour(Arc::clone(&attacker), links, flood));
+        }
+        for flood in to_holders {
+            let four_each = at_home().flat_map(|server| [server; 4]);
+            let links = four_each.map(|server| runtime.block_on(attacker.connect_deaf(server))).collect();
+            floods.spawn(pour(Arc::clone(&attacker), links, flood));
+        }
+        let mut still_open = Vec::new();
+        while !floods.is_empty() {
+            writers.carry_on();
+            still_open.extend(std::iter::from_fn(|| floods.try_join_next()).map(Result::unwrap));
+        }
+        writers.carry_on();
+    });
+    for server in cluster.profile().directory().servers.values() {
+        let most = if server.role == Role::Primary { 1024 } else { 256 };
+        let used = peak_memory_mib(&cluster, server);
+        assert!(used <= most, "{} used {used} MiB, and is set to use {most}", server.name);
+    }
+}
+
+/// Sends as fast as the connections take it, and leaves them open.
+async fn pour(attacker: Arc<Attacker>, links: Vec<Dialled>, flood: Flood) -> Vec<Dialled> {
+    for link in links.iter().cycle().take(FLOOD) {
+        link.send(&flood(&attacker));
+        link.room().await;
+        tokio::task::yield_now().await;
+    }
+    links
+}
+
+/// 0 where the system does not say.
+fn peak_memory_mib(cluster: &Cluster, server: &Server) -> u64 {
+    let status = fs::read_to_string(format!(
+        "/proc/{}/status",
+        pid_in(&cluster.server(&server.name)).as_raw_nonzero()
+    ));
+    let kib = |status: String| status.split_once("VmHWM:")?.1.split_whitespace().next()?.parse::<u64>().ok();
+    status.ok().and_then(kib).unwrap_or_default() / 1024
+}
