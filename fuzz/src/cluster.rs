@@ -1,0 +1,153 @@
+//! Four servers, a catalog with one user and one project, and that project's ring with some files.
+
+use std::sync::{Arc, LazyLock};
+
+use keel_proof::catalog::{Fact, Project, Record, User};
+use keel_proof::content::Content;
+use keel_proof::map::MemoryNodes;
+use keel_proof::*;
+use keel_rules::{Executed, Rules};
+
+pub static CLUSTER: LazyLock<Cluster> = LazyLock::new(Cluster::new);
+
+/// The nonce of the one fresh read.
+pub const NONCE: Hash = Hash([1; 32]);
+
+/// The author's key, by number, and what it asks.
+pub type Step = (u8, Key, Op);
+
+/// Server n has key n for its identity and its votes. This one is the administrator and the user.
+const USER: u8 = 4;
+const NOW: Time = Time(1 << 50);
+
+pub struct Cluster {
+    pub founding: Founding,
+    pub catalog: Ring,
+    pub ring: Ring,
+    /// One valid request of each kind.
+    pub steps: Vec<Step>,
+    pub queries: Vec<Query>,
+}
+
+pub struct Ring {
+    pub rules: Rules,
+    pub tip: Executed,
+}
+
+pub fn key(number: u8) -> SecretKey {
+    SecretKey::from_seed([number; 32])
+}
+
+fn save(metadata: Metadata) -> Op {
+    Op::Save { condition: Condition::Absent, content: Content::of_chunk(&[]), metadata }
+}
+
+fn founding() -> Founding {
+    let site =
+        |n: u8| Site { id: SiteId(n.into()), name: n.to_string(), round_trips_ms: vec![(SiteId(0), 30)] };
+    let server = |n: u8| Server {
+        id: ServerId(n.into()),
+        name: n.to_string(),
+        site: SiteId(n.into()),
+        role: Role::Primary,
+        address: String::new(),
+        identity: key(n).public(),
+    };
+    let layout = Layout {
+        name: "fuzz".into(),
+        time: NOW,
+        administrators: Administrators { keys: [key(USER).public()].into(), threshold: 1 },
+        sites: (0..4).map(site).collect(),
+        servers: (0..4).map(server).collect(),
+        voting: (0..4).map(|n| (server(n).id, key(n).public())).collect(),
+    };
+    layout.found().expect("four sites make a cluster")
+}
+
+impl Cluster {
+    fn new() -> Self {
+        let (founding, owner) = (founding(), key(USER).public());
+        let directory = Arc::new(Directory::new(founding.clone()).expect("it was founded"));
+        let [mut catalog, mut ring] = [0, 1].map(|ring| Ring::new(&directory, RingId(ring)));
+        let project = Project::new(RingId(1), "fuzz", SiteId(0), 1, owner, 0);
+        let (id, record) = (project.id, Record::Project(project));
+        let file = |n: u32| Key::new(id, format!("{}/{}", n % 3, n / 3));
+
+        let user = Record::User(User { key: owner, name: "user".into(), revoked: false });
+        let order = Order::new(directory.cluster, Command::Publish(vec![(VersionNumber(0), user)]));
+        let mut steps = vec![
+            (USER, record.key(), Op::Order(order.signed_by(&key(USER)).into())),
+            (USER, record.key(), save(record.to_metadata())),
+        ];
+        catalog.tip = catalog.execute(&steps).1;
+
+        let fact = Fact { path: record.key().path, answer: catalog.answer(&Query::Latest(record.key())) };
+        steps.push((USER, file(0), Op::Import(fact.into())));
+        steps.push((USER, file(0), Op::Share { grants: vec![(key(5).public(), Some(Right::Write))] }));
+        steps.push((5, file(1), save(Metadata::new())));
+        steps.push((5, file(1), Op::Delete { condition: Condition::Version(VersionNumber(1)) }));
+        let files = (0..60).map(|n| (USER, file(n), save(Metadata::new())));
+        ring.tip = ring.execute(&steps[2..].iter().cloned().chain(files).collect::<Vec<_>>()).1;
+        steps.push((3, file(0), Op::Rekey { epoch: Epoch(0), voting: key(6).public() }));
+
+        let list =
+            |delimiter| Query::List { prefix: Key::new(id, ""), from: "0/3".into(), delimiter, limit: 20 };
+        let queries = vec![
+            Query::Latest(file(7)),
+            Query::Version(file(1), VersionNumber(1)),
+            Query::History { key: file(1), before: None, limit: 9 },
+            list(None),
+            list(Some("/".into())),
+            Query::Outcome(ring.tip.outcomes[0].0),
+            Query::Right(id, owner),
+        ];
+        Self { founding, catalog, ring, steps, queries }
+    }
+
+    /// The ring's last server changes its key.
+    pub fn handover(&self) -> Succession {
+        let (_, Executed { head, successors, .. }) = self.ring.execute(&self.steps[self.steps.len() - 1..]);
+        Succession::Handover { certificate: self.ring.certify(head), successors }
+    }
+}
+
+impl Ring {
+    fn new(directory: &Arc<Directory>, ring: RingId) -> Self {
+        let committee = Arc::clone(&directory.rings[&ring]);
+        let rules = Rules { directory: Arc::clone(directory), committee, verifier: Verifier::default() };
+        Self { tip: rules.genesis(Arc::new(MemoryNodes::default())), rules }
+    }
+
+    /// The next block, with those steps that are valid.
+    pub fn execute(&self, steps: &[Step]) -> (Block, Executed) {
+        let mut draft = self.rules.draft(&self.tip.head, &self.tip.state, View(0), NOW);
+        for (nonce, (author, name, op)) in (self.tip.head.height.0 << 32..).zip(steps.iter().cloned()) {
+            let (cluster, author) = (self.rules.committee.cluster, key(author));
+            let request = Request { cluster, author: author.public(), expires: NOW, nonce, key: name, op };
+            drop(draft.push(Entry { signed: request.sign(&author), receipts: Vec::new() }));
+        }
+        draft.finish().expect("every node is in memory")
+    }
+
+    pub fn answer(&self, query: &Query) -> Answer {
+        let (_, proof) = self.tip.state.prove(&self.tip.head.range, query).expect("every node is in memory");
+        Answer { successions: Vec::new(), certificate: self.certify(self.tip.head.clone()), proof }
+    }
+
+    pub fn freshness(&self) -> Freshness {
+        let ((nonce, mut paths), position) = (merkle_paths(&[Hash::default(), NONCE]), Position::default());
+        let seals = self.seals(Claim::Fresh { nonce, position });
+        let attestations = seals.map(|(server, seal)| Attestation { server, position, seal }).collect();
+        Freshness { path: paths.remove(1), attestations }
+    }
+
+    pub fn certify(&self, head: Head) -> Certificate {
+        let votes = self.seals(Claim::Vote(Phase::Commit, head.ballot(View(0)))).collect();
+        Certificate(Arc::new(Quorum { phase: Phase::Commit, view: View(0), head, votes }))
+    }
+
+    fn seals(&self, claim: Claim) -> impl Iterator<Item = (ServerId, Seal)> {
+        let statement = self.rules.committee.statement(claim);
+        (0..3).map(move |n: u8| (ServerId(n.into()), Seal::alone(&key(n), &statement)))
+    }
+}

@@ -1,0 +1,31 @@
+//! Any frame decodes to an error, or to a message that encodes to the same bytes.
+#![no_main]
+
+use keel_fuzz::{CLUSTER, NONCE, decode, key, plant};
+use keel_proof::*;
+use keel_wire::depot::{Step, ToDepot, Uploader};
+use keel_wire::reply::Reply;
+use keel_wire::ring::{Parcel, ToMember, ToRing};
+use keel_wire::tree::{Tip, ToHolder, ToTree};
+use keel_wire::{Message, Tag};
+
+fn seeds() -> impl Iterator<Item = Message> {
+    let (ring, tag, answer) = (RingId(1), Tag(1), CLUSTER.ring.answer(&CLUSTER.queries[0]));
+    let block = CLUSTER.ring.execute(&CLUSTER.steps).0.into();
+    let propose =
+        ToMember::Propose { view: View(0), parcel: Parcel { block, contents: vec![vec![1].into()] } };
+    let tip = Tip { successions: vec![CLUSTER.handover()], certificate: answer.certificate.clone() };
+    let pass = Pass::new(&key(0), ClusterId::default(), &key(1).public());
+    let uploader = Uploader { tag, pass, ring, project: ProjectId(1) };
+    [
+        Message::Ring(ToRing::Member { ring, epoch: Epoch(0), message: propose }),
+        Message::Tree(ToTree::Holder { ring, message: ToHolder::Compared(tip) }),
+        Message::Depot(ToDepot::Upload(uploader, Step::Offer { hashes: vec![NONCE], source: None })),
+        Message::Reply(tag, Reply::Answer { answer, freshness: Some(CLUSTER.ring.freshness()), slice: None }),
+    ]
+    .into_iter()
+}
+
+libfuzzer_sys::fuzz_target!(init: plant("message", seeds().map(|seed| encode(&seed))), |bytes: &[u8]| {
+    decode::<Message>(bytes).map(|message| message.lane());
+});
