@@ -3,8 +3,9 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use crate::limits::ENTRY_BYTES;
 use crate::{
-    Administrators, Answer, Invalid, Key, Metadata, ProjectId, PublicKey, RingId, RingPlan, Server, Site,
+    Administrators, Answer, Invalid, Key, Metadata, Op, ProjectId, PublicKey, RingId, RingPlan, Server, Site,
     SiteId, encode,
 };
 
@@ -50,6 +51,27 @@ pub struct Fact {
     pub path: String,
     /// To [`crate::Query::Latest`] of that path, with the catalog's successions from its founding.
     pub answer: Answer,
+}
+
+impl Fact {
+    /// The operations that bring this into a ring, in order. There is one, unless the catalog has had more
+    /// epochs than fit in a request.
+    pub fn into_imports(mut self) -> Vec<Op> {
+        let epoch = self.answer.certificate.head.epoch;
+        let (mut ops, mut run, mut bytes) = (Vec::new(), Vec::new(), 0);
+        for (_, succession) in (0..epoch.0).zip(self.answer.successions) {
+            let size = encode(&succession).len();
+            if bytes + size > ENTRY_BYTES / 2 {
+                ops.push(Op::FollowCatalog(std::mem::take(&mut run)));
+                bytes = 0;
+            }
+            bytes += size;
+            run.push(succession);
+        }
+        self.answer.successions = run;
+        ops.push(Op::Import(Box::new(self)));
+        ops
+    }
 }
 
 impl Project {

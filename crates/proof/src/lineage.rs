@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{Certificate, Command, Committee, Epoch, Head, Invalid, Mandate, Verifier};
+use crate::{Certificate, Command, Committee, Epoch, Head, Invalid, Mandate, Verified, Verifier};
 
 /// How one epoch gave way to the next.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -74,27 +74,35 @@ impl Lineage {
     /// Follows as many of these successions as are new. Those before a bad one are kept.
     pub fn extend(&mut self, verifier: &Verifier, successions: &[Succession]) -> Result<(), Invalid> {
         for succession in successions {
-            if succession.ends()? >= self.committee().epoch {
-                let next = self.successor(verifier, succession)?;
-                Arc::make_mut(&mut self.committees).push(Arc::new(next));
+            if let Some(next) = verifier.succession(self.committee(), succession)? {
+                Arc::make_mut(&mut self.committees).push(Arc::new(next.into_inner()));
                 Arc::make_mut(&mut self.successions).push(succession.clone());
             }
         }
         Ok(())
     }
+}
 
-    fn successor(&self, verifier: &Verifier, succession: &Succession) -> Result<Committee, Invalid> {
-        let current = self.committee();
+impl Verifier {
+    /// The committee that follows `current`, or `None` if the succession ended an earlier epoch.
+    pub fn succession(
+        &self,
+        current: &Committee,
+        succession: &Succession,
+    ) -> Result<Option<Verified<Committee>>, Invalid> {
+        if succession.ends()? < current.epoch {
+            return Ok(None);
+        }
         let successors = match succession {
             Succession::Handover { certificate, successors } => {
-                let certificate = verifier.certificate(current, certificate.clone())?;
+                let certificate = self.certificate(current, certificate.clone())?;
                 if certificate.head.handover != Some(Head::digest_of_successors(successors)) {
                     return Err(Invalid::Malformed("a handover names other successors"));
                 }
                 successors.as_slice()
             }
             Succession::Recovery(mandate) => {
-                let (last, next) = recovery(verifier.mandate(current.cluster, mandate)?.into_inner())?;
+                let (last, next) = recovery(self.mandate(current.cluster, mandate)?.into_inner())?;
                 if (last.ring, next.cluster, &next.range) != (current.ring, current.cluster, &current.range)
                     || last.epoch > current.epoch
                     || next.recovered_from != Some(last.hash())
@@ -108,6 +116,6 @@ impl Lineage {
             successors.iter().find(|next| next.ring == current.ring && next.epoch == current.epoch.next());
         let next = next.ok_or(Invalid::Malformed("a handover does not continue its ring"))?;
         next.check_shape()?;
-        Ok(next.clone())
+        Ok(Some(Verified(next.clone())))
     }
 }

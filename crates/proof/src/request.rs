@@ -11,7 +11,7 @@ use crate::limits::{INLINE_BYTES, METADATA_BYTES, PATH_BYTES};
 use crate::{
     ClusterId, Epoch, Hash, Invalid, Key, Metadata, Order, PublicKey, Receipt, RequestId, SecretKey,
 };
-use crate::{Mandate, Signature, Time, Verified, Verifier, VersionNumber};
+use crate::{Mandate, Signature, Succession, Time, Verified, Verifier, VersionNumber};
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Request {
@@ -54,6 +54,8 @@ pub enum Op {
         epoch: Epoch,
         voting: PublicKey,
     },
+    /// Brings the ring up to date with the catalog's epochs, when they are too many for one import.
+    FollowCatalog(Vec<Succession>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -3,7 +3,7 @@
 use keel_proof::limits::{ENTRY_BYTES, INLINE_BYTES, REQUEST_LIFETIME};
 use keel_proof::{Entry, Invalid, Op, RequestKey, Time};
 
-use crate::{Rules, import};
+use crate::Rules;
 
 impl Rules {
     /// Checks all that can be checked without the state: signature, shape, size, range, lifetime, receipts.
@@ -11,9 +11,6 @@ impl Rules {
         self.check_bounds(entry, time)?;
         let key = self.verifier.request(self.committee.cluster, &entry.signed)?;
         self.check_receipts(entry, time)?;
-        if let Op::Import(fact) = &entry.signed.request.op {
-            import::verify(self, fact)?;
-        }
         Ok(key.into_inner())
     }
 

@@ -124,6 +124,7 @@ impl Execution {
             }
             Op::Share { grants } => self.share(request, grants)?,
             Op::Import(fact) => self.import(request, fact)?,
+            Op::FollowCatalog(successions) => self.follow_catalog(successions)?,
             Op::Order(order) => self.obey(id, request, order)?,
             Op::Rekey { epoch, voting } => self.rekey(request, *epoch, *voting)?,
             Op::Join { mandate, epoch, voting } => self.join(request, mandate, *epoch, *voting)?,

@@ -1,48 +1,61 @@
 //! How the catalog's records reach another ring: as entries that carry their own proof.
 //!
-//! The proof starts from the founding document, and never from what this server has heard of the catalog,
-//! which differs between servers. Both effects are for good, so an old fact undoes nothing.
-
-use std::sync::Arc;
+//! A ring follows the catalog's epochs in its own state, from the founding document on. What this server
+//! has heard of the catalog is never read, since that differs between servers. An import's effect is for
+//! good, so an old fact undoes nothing.
 
 use keel_proof::catalog::{Fact, Record};
 use keel_proof::state::Note;
-use keel_proof::{Epoch, Found, Invalid, Key, Lineage, ProjectId, Query, Refusal, Request, RingId};
+use keel_proof::{Committee, Epoch, Found, Key, ProjectId, Query, Refusal, Request, RingId, Succession};
 
-use crate::Rules;
 use crate::execution::{Execution, Step, require};
-
-/// The record that a fact proves.
-pub(crate) fn verify(rules: &Rules, Fact { path, answer }: &Fact) -> Result<Record, Invalid> {
-    let founders = rules.directory.founding.rings.iter().find(|plan| plan.ring == RingId::CATALOG);
-    let founders = founders.expect("a directory has a catalog").committee(rules.directory.cluster);
-    let mut lineage = Lineage::new(Arc::new(founders));
-    lineage.extend(&rules.verifier, &answer.successions)?;
-    let committee = lineage.committee_at(answer.certificate.head.epoch).unwrap_or(lineage.committee());
-    let certificate = rules.verifier.certificate(committee, answer.certificate.clone())?;
-    let found = certificate.lookup(&Query::Latest(Key::new(ProjectId::CATALOG, path)), &answer.proof)?;
-    match found.into_inner() {
-        Found::Version(Some(version)) => Record::from_metadata(&version.metadata),
-        _ => None,
-    }
-    .ok_or(Invalid::Malformed("the catalog has no such record"))
-}
 
 impl Execution {
     pub(crate) fn import(&mut self, request: &Request, fact: &Fact) -> Step {
-        require(self.rules.committee.ring != RingId::CATALOG, Refusal::Invalid)?;
-        let record = verify(&self.rules, fact).map_err(|_| Refusal::Invalid)?;
+        let epoch = fact.answer.certificate.head.epoch;
+        let catalog = self.catalog_after(&fact.answer.successions, epoch)?;
         // The keys of an epoch that has ended may have been stolen since.
-        let (epoch, newest) =
-            (fact.answer.certificate.head.epoch, self.state.note::<Epoch>(Note::CatalogEpoch)?);
-        require(Some(epoch) >= newest, Refusal::Outdated)?;
-        match record {
-            Record::Project(project) if project.id == request.key.project => {
+        require(epoch >= catalog.epoch, Refusal::Outdated)?;
+        match self.proven_record(&catalog, fact) {
+            Some(Record::Project(project)) if project.id == request.key.project => {
                 self.create_project(project.id, project.owner)?;
             }
-            Record::User(user) if user.revoked => self.state.revoke(&user.key)?,
+            Some(Record::User(user)) if user.revoked => self.state.revoke(&user.key)?,
             _ => return Err(Refusal::Invalid.into()),
         }
-        Ok(self.state.set_note(Note::CatalogEpoch, &epoch)?)
+        Ok(self.state.set_note(Note::Catalog, &catalog)?)
+    }
+
+    pub(crate) fn follow_catalog(&mut self, successions: &[Succession]) -> Step {
+        let catalog = self.catalog_after(successions, Epoch(u64::MAX))?;
+        Ok(self.state.set_note(Note::Catalog, &catalog)?)
+    }
+
+    /// Where these successions lead from the newest committee known here, going no further than `until`.
+    fn catalog_after(&self, successions: &[Succession], until: Epoch) -> Step<Committee> {
+        require(self.rules.committee.ring != RingId::CATALOG, Refusal::Invalid)?;
+        let mut catalog = self.state.note(Note::Catalog)?.unwrap_or_else(|| self.catalog_as_founded());
+        for succession in successions {
+            if catalog.epoch < until {
+                let next =
+                    self.rules.verifier.succession(&catalog, succession).map_err(|_| Refusal::Invalid)?;
+                catalog = next.map_or(catalog, |next| next.into_inner());
+            }
+        }
+        Ok(catalog)
+    }
+
+    fn catalog_as_founded(&self) -> Committee {
+        let plan = self.rules.directory.founding.rings.iter().find(|plan| plan.ring == RingId::CATALOG);
+        plan.expect("a directory has a catalog").committee(self.rules.committee.cluster)
+    }
+
+    fn proven_record(&self, catalog: &Committee, Fact { path, answer }: &Fact) -> Option<Record> {
+        let certificate = self.rules.verifier.certificate(catalog, answer.certificate.clone()).ok()?;
+        let query = Query::Latest(Key::new(ProjectId::CATALOG, path));
+        let Found::Version(version) = certificate.lookup(&query, &answer.proof).ok()?.into_inner() else {
+            return None;
+        };
+        Record::from_metadata(&version?.metadata)
     }
 }

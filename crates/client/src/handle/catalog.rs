@@ -8,7 +8,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use keel_proof::catalog::{self, Fact, Project, Record};
 use keel_proof::limits::PAGE_ITEMS;
-use keel_proof::{Answer, Condition, Epoch, Hash, Invalid, Key, Listed, Op, Outcome, ProjectId, RingId};
+use keel_proof::{Answer, Condition, Epoch, Hash, Invalid, Key, Listed, Outcome, ProjectId, RingId};
 use keel_proof::{SiteId, Version, VersionNumber};
 
 use super::{Client, Pick, User};
@@ -168,8 +168,9 @@ impl User {
         if (project.owner, project.home, project.faults) != (self.key(), home, faults) {
             return Err(Error::NameTaken(project.name));
         }
-        let import = self.prepare(Key::new(project.id, ""), Op::Import(Box::new(self.fact(key, found))))?;
-        self.submit(&import).await?.saved()?;
+        for op in self.fact(key, found).into_imports() {
+            self.submit(&self.prepare(Key::new(project.id, ""), op)?).await?.saved()?;
+        }
         Ok(project)
     }
 

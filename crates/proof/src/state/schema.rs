@@ -28,8 +28,8 @@ pub(super) enum Part {
 /// What the rules remember for themselves. No query reads a note.
 #[derive(Clone, Copy, Debug, borsh::BorshSerialize)]
 pub enum Note {
-    /// The newest epoch of the catalog that an import has shown.
-    CatalogEpoch,
+    /// The newest committee of the catalog that the ring has been shown.
+    Catalog,
     /// When a server may next change its voting key.
     Rekeys(ServerId),
     /// How many owners a project has.

@@ -1,4 +1,5 @@
 use std::sync::Arc;
+use std::time::Duration;
 
 use keel_proof::catalog::{Fact, Record};
 use keel_proof::*;
@@ -36,22 +37,18 @@ fn a_fact_must_carry_its_whole_proof() {
     catalog.rekey(50);
     catalog.commit(catalog.draft());
     let good = project_fact(&catalog);
-    let mut rejection = |tamper: fn(&mut Fact)| {
+    let tamperings: [fn(&mut Fact); 4] = [
+        |fact| fact.answer.proof.0.clear(),
+        |fact| Arc::make_mut(&mut fact.answer.certificate.0).view = View(0),
+        |fact| fact.answer.successions.clear(),
+        |fact| fact.path.push('x'),
+    ];
+    for tamper in tamperings {
         let mut fact = good.clone();
         tamper(&mut fact);
-        let entry = ring.entry(GUEST, file(""), Op::Import(fact.into()));
-        ring.rejection(entry)
-    };
-    assert_eq!(rejection(|fact| fact.answer.proof.0.clear()), Invalid::Proof);
-    assert_eq!(
-        rejection(|fact| Arc::make_mut(&mut fact.answer.certificate.0).view = View(0)),
-        Invalid::Signature
-    );
-    assert_eq!(
-        rejection(|fact| fact.answer.successions.clear()),
-        Invalid::Epoch { expected: Epoch(0), found: Epoch(1) }
-    );
-    assert_eq!(rejection(|fact| fact.path.push('x')), Invalid::Malformed("the catalog has no such record"));
+        assert_eq!(ring.import(fact), INVALID);
+    }
+    assert_eq!(ring.tip.state.right(project().id, &public(OWNER)), Ok(None));
     assert_eq!(ring.import(good), DONE);
 }
 
@@ -82,4 +79,21 @@ fn a_project_is_imported_only_where_it_belongs() {
     for ring in [RingId::CATALOG, RingId(1)] {
         assert_eq!(Ring::new(ring).run(OWNER, Key::new(ProjectId::first_in(ring), ""), op.clone()), INVALID);
     }
+}
+
+#[test]
+fn a_liar_in_the_catalog_cannot_stop_imports_by_forcing_epochs() {
+    let (mut catalog, mut ring) = (Ring::catalog(), Ring::new(RingId(1)));
+    for voting in 100..300 {
+        catalog.wait(Duration::from_secs(512));
+        assert_eq!(catalog.rekey(voting), DONE);
+    }
+    let fact = project_fact(&catalog);
+    assert!(encode(&fact).len() > 2 * limits::ENTRY_BYTES);
+    let ops = fact.into_imports();
+    assert_eq!(ring.run(GUEST, file(""), ops[1].clone()), INVALID);
+    for op in ops.iter().chain(&ops) {
+        assert_eq!(ring.run(GUEST, file(""), op.clone()), DONE);
+    }
+    assert_eq!(ring.tip.state.right(project().id, &public(OWNER)), Ok(Some(Right::Own)));
 }
