@@ -15,7 +15,7 @@ use keel_wire::ring::{Parcel, Standing, ToMember};
 
 use super::Seat;
 use super::chain::{Chain, RECENT, RECENT_BLOCKS};
-use super::orphans::parcel_bytes;
+use super::orphans::{Origin, parcel_bytes};
 use crate::step::Step;
 
 /// An answer to a fetch stops once it has this much.
@@ -56,7 +56,7 @@ pub(super) struct CatchUp {
 #[derive(Clone, Copy)]
 struct Wanted {
     hash: Hash,
-    vouched: bool,
+    origin: Origin,
 }
 
 struct Fetch {
@@ -162,6 +162,11 @@ impl Seat {
         epoch: Epoch,
         standing: Standing,
     ) -> Result<(), Invalid> {
+        // An answer to what we asked before a restart may start from an epoch that we have since lost.
+        let from_epoch = standing.successions.first().map_or(epoch, |first| first.last_head().epoch);
+        if from_epoch > self.term.committee.epoch {
+            return Ok(());
+        }
         self.follow(step, &standing.successions)?;
         self.look_for_lost_votes(step, epoch, &standing);
         for quorum in standing.certificate.map(|certificate| certificate.0).into_iter().chain(standing.lock) {
@@ -200,10 +205,10 @@ impl Seat {
         let seconded = term.tally.highest_seconded(term.view(), term.committee.faults());
         let proposed = term.proposed.last_key_value().map(|(height, hash)| (*height, *hash));
         let mut all = vouched
-            .map(|head| (head, true))
-            .chain(seconded.into_iter().chain(proposed).map(|head| (head, false)));
-        all.find_map(|((height, hash), vouched)| {
-            Some(Wanted { hash: self.first_missing(height, hash)?, vouched })
+            .map(|head| (head, Origin::Vouched))
+            .chain(seconded.into_iter().chain(proposed).map(|head| (head, Origin::Fetched)));
+        all.find_map(|((height, hash), origin)| {
+            Some(Wanted { hash: self.first_missing(height, hash)?, origin })
         })
     }
 
@@ -279,7 +284,7 @@ impl Seat {
             }
             bytes += parcel_bytes(&parcel);
             let hash = std::mem::replace(&mut next, parcel.block.head.parent);
-            self.receive(hash, parcel, fetch.wanted.vouched);
+            self.receive(hash, parcel, fetch.wanted.origin);
         }
         step.rare(self.ring(), "fetched blocks");
         // A peer that feeds us drop by drop is as good as none.
@@ -341,7 +346,7 @@ impl Seat {
         self.chain.jump_to(snapshot);
         self.orphans.parent_is_held(snapshot.certificate.head.hash());
         for block in candidates {
-            self.receive(block.head.hash(), self.parcel(step, &block), true);
+            self.receive(block.head.hash(), self.parcel(step, &block), Origin::Vouched);
         }
         self.moved_on(step);
         self.follow(step, snapshot.lineage.since(self.term.committee.epoch)).expect("a lineage is verified");

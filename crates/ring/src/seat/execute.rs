@@ -9,7 +9,7 @@ use keel_rules::{Error, Executed};
 use keel_wire::ring::Parcel;
 
 use super::chain::Held;
-use super::orphans::Orphan;
+use super::orphans::{Origin, Orphan};
 use super::{Seat, WINDOW, rules};
 use crate::record::SeatRecord;
 use crate::step::Step;
@@ -40,10 +40,10 @@ impl Seat {
             return Ok(());
         }
         let hash = head.hash();
-        if !self.note_proposal(head.height, hash) {
-            return Err(Invalid::Malformed("two proposals for one height"));
+        // A second proposal for a height proves no lie: a leader may have crashed before it synced the first.
+        if self.note_proposal(head.height, hash) {
+            self.receive(hash, parcel, Origin::Proposed);
         }
-        self.receive(hash, parcel, false);
         Ok(())
     }
 
@@ -52,12 +52,12 @@ impl Seat {
         height.0 <= self.highest_certified().0.saturating_add(2 * WINDOW)
     }
 
-    pub(super) fn receive(&mut self, hash: Hash, parcel: Parcel, vouched: bool) {
+    pub(super) fn receive(&mut self, hash: Hash, parcel: Parcel, origin: Origin) {
         if self.chain.holds(&hash) {
             self.catch_up.revisit = true;
         } else if parcel.block.head.height > self.chain.height() {
             let parent_is_held = self.chain.holds(&parcel.block.head.parent);
-            self.orphans.insert(hash, parcel, vouched, parent_is_held);
+            self.orphans.insert(hash, parcel, origin, parent_is_held);
         }
     }
 
@@ -70,7 +70,8 @@ impl Seat {
             && let Some((hash, orphan)) = self.orphans.take_ready()
         {
             work += 1 + orphan.parcel.block.batch.entries.len();
-            let checked = self.execute(step, &orphan.parcel.block, orphan.vouched).map(|executed| {
+            let vouched = orphan.origin == Origin::Vouched;
+            let checked = self.execute(step, &orphan.parcel.block, vouched).map(|executed| {
                 executed.and_then(|executed| {
                     check_contents(&orphan, &executed).map(|()| executed).map_err(Error::from)
                 })
@@ -78,7 +79,8 @@ impl Seat {
             match checked {
                 Some(Ok(executed)) => self.hold(step, hash, orphan.parcel, executed),
                 Some(Err(Error::Invalid(why)))
-                    if !orphan.vouched && orphan.parcel.block.batch.view == self.term.view() =>
+                    if orphan.origin == Origin::Proposed
+                        && orphan.parcel.block.batch.view == self.term.view() =>
                 {
                     step.blame(Peer::Server(self.term.leader()), why);
                 }

@@ -10,9 +10,18 @@ const ORPHAN_BYTES: usize = 64 * 1024 * 1024;
 
 pub(super) struct Orphan {
     pub parcel: Parcel,
-    /// A quorum has voted for it or for a descendant, so honest members have checked its signatures.
-    pub vouched: bool,
+    pub origin: Origin,
     bytes: usize,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Origin {
+    /// From the leader of its view.
+    Proposed,
+    /// From any peer.
+    Fetched,
+    /// A quorum has voted for it or for a descendant, so honest members have checked its signatures.
+    Vouched,
 }
 
 #[derive(Default)]
@@ -32,7 +41,7 @@ pub(super) fn parcel_bytes(parcel: &Parcel) -> usize {
 
 impl Orphans {
     /// When full, it starts afresh.
-    pub fn insert(&mut self, hash: Hash, parcel: Parcel, vouched: bool, parent_is_held: bool) {
+    pub fn insert(&mut self, hash: Hash, parcel: Parcel, origin: Origin, parent_is_held: bool) {
         self.remove(&hash);
         if self.is_full() {
             *self = Self::default();
@@ -40,7 +49,7 @@ impl Orphans {
         let bytes = parcel_bytes(&parcel);
         self.bytes += bytes;
         self.by_parent.insert((parcel.block.head.parent, hash));
-        self.by_hash.insert(hash, Orphan { parcel, vouched, bytes });
+        self.by_hash.insert(hash, Orphan { parcel, origin, bytes });
         if parent_is_held {
             self.ready.push_back(hash);
         }

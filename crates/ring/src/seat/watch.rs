@@ -153,11 +153,7 @@ impl Seat {
     }
 
     fn entered_count(&self) -> usize {
-        self.term
-            .committee
-            .servers()
-            .filter(|server| self.term.changes.entered(*server) >= self.term.view())
-            .count()
+        1 + self.others().filter(|server| self.term.changes.entered(*server) >= self.term.view()).count()
     }
 
     fn leader_has_failed(&mut self, step: &mut Step) -> bool {

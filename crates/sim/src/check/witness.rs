@@ -23,7 +23,9 @@ const CONSISTENT: &str = "no conflicting votes";
 
 pub struct Witness {
     seats: BTreeMap<(ServerId, RingId, Epoch), Signed>,
-    last_votes: BTreeMap<(ServerId, RingId), Duration>,
+    /// When each member last sent a vote, and last said that it was fit to.
+    pub last_votes: BTreeMap<(ServerId, RingId), Duration>,
+    pub last_fit: BTreeMap<(ServerId, RingId), Duration>,
     finals: BTreeMap<(RingId, Height), Head>,
     /// The longest that any server has.
     lineages: BTreeMap<RingId, Lineage>,
@@ -40,11 +42,13 @@ impl Witness {
     pub fn new(directory: &Directory) -> Self {
         let lineages =
             directory.rings.keys().filter_map(|ring| Some((*ring, directory.lineage(*ring)?))).collect();
-        Self { seats: BTreeMap::new(), last_votes: BTreeMap::new(), finals: BTreeMap::new(), lineages }
-    }
-
-    pub fn last_vote(&self, server: ServerId, ring: RingId) -> Option<Duration> {
-        self.last_votes.get(&(server, ring)).copied()
+        Self {
+            seats: BTreeMap::new(),
+            last_votes: BTreeMap::new(),
+            last_fit: BTreeMap::new(),
+            finals: BTreeMap::new(),
+            lineages,
+        }
     }
 
     pub fn sent(
@@ -64,6 +68,10 @@ impl Witness {
             }
             Message::Reply(_, Reply::Vote { view, head, .. }) => {
                 (head.ring, head.epoch, Claim::Vote(Phase::Commit, head.ballot(*view)))
+            }
+            Message::Ring(ToRing::Pulse(rings)) => {
+                self.last_fit.extend(rings.iter().filter(|it| it.fit).map(|it| ((server, it.ring), now)));
+                return Ok(());
             }
             _ => return Ok(()),
         };

@@ -167,9 +167,14 @@ impl Sim {
         self.shape.primaries().into_iter().max_by_key(backers).expect("there are primaries")
     }
 
-    /// Whether the server has sent a vote in every ring since that time.
+    /// Whether the server has sent a vote in every ring since that time. Under a lying leader, which may
+    /// keep its proposals from f members, it is enough to be fit to.
     pub fn has_voted_since(&self, server: ServerId, time: Duration) -> bool {
-        self.directory.rings.keys().all(|ring| self.witness.last_vote(server, *ring) >= Some(time))
+        self.directory.rings.keys().all(|ring| {
+            let lately = |last: &BTreeMap<_, Duration>| last.get(&(server, *ring)) >= Some(&time);
+            lately(&self.witness.last_votes)
+                || lately(&self.witness.last_fit) && self.is_liar(self.leader(*ring))
+        })
     }
 
     /// Whether the server has this chunk synced and sound.
