@@ -109,6 +109,17 @@ impl Cluster {
         let (_, Executed { head, successors, .. }) = self.ring.execute(&self.steps[self.steps.len() - 1..]);
         Succession::Handover { certificate: self.ring.certify(head), successors }
     }
+
+    /// The administrator restarts the ring from its tip.
+    pub fn recovery(&self) -> Succession {
+        let (last, committee) = (&self.ring.tip.head, &self.ring.rules.committee);
+        let next = Committee { recovered_from: Some(last.hash()), ..committee.successor(View(0)) };
+        let command = Command::Recover { last: last.clone().into(), next: next.into() };
+        let order = Order::new(committee.cluster, command).signed_by(&key(USER));
+        Succession::Recovery(
+            Mandate { charter: self.founding.charter(), rotations: Vec::new(), order }.into(),
+        )
+    }
 }
 
 impl Ring {

@@ -1,16 +1,25 @@
-//! Certificates, handovers and attestations prove only what the members signed.
+//! Certificates, successions and attestations prove only what was signed.
 #![no_main]
 
 use std::sync::{Arc, LazyLock};
 
 use keel_fuzz::{CLUSTER, NONCE, decode, plant};
-use keel_proof::{Certificate, Freshness, Lineage, Succession, encode};
+use keel_proof::{Certificate, Committee, Freshness, Lineage, Succession, encode};
 
 static HANDOVER: LazyLock<Succession> = LazyLock::new(|| CLUSTER.handover());
 
-fn seed() -> Vec<u8> {
+/// The committees that the true successions lead to.
+static SUCCESSORS: LazyLock<[Committee; 2]> = LazyLock::new(|| {
+    let rules = &CLUSTER.ring.rules;
+    let follow = |succession| rules.verifier.succession(&rules.committee, &succession).ok().flatten();
+    [CLUSTER.handover(), CLUSTER.recovery()]
+        .map(|succession| follow(succession).expect("it is ours").into_inner())
+});
+
+fn seeds() -> [Vec<u8>; 2] {
     let ring = &CLUSTER.ring;
-    encode(&(vec![HANDOVER.clone()], ring.certify(ring.tip.head.clone()), ring.freshness()))
+    [CLUSTER.handover(), CLUSTER.recovery()]
+        .map(|succession| encode(&(vec![succession], ring.certify(ring.tip.head.clone()), ring.freshness())))
 }
 
 fn check(bytes: &[u8]) {
@@ -22,7 +31,7 @@ fn check(bytes: &[u8]) {
     let (committee, verifier) = (&CLUSTER.ring.rules.committee, &CLUSTER.ring.rules.verifier);
     let mut lineage = Lineage::new(Arc::clone(committee));
     drop(lineage.extend(verifier, &successions));
-    assert!(lineage.since(committee.epoch).iter().all(|succession| *succession == *HANDOVER));
+    assert!(lineage.committee() == committee || SUCCESSORS.contains(lineage.committee()));
 
     let Ok(certificate) = verifier.certificate(committee, certificate) else { return };
     assert!([&CLUSTER.ring.tip.head, HANDOVER.last_head()].contains(&&certificate.head));
@@ -31,4 +40,4 @@ fn check(bytes: &[u8]) {
     }
 }
 
-libfuzzer_sys::fuzz_target!(init: plant("certificate", [seed()]), |bytes: &[u8]| check(bytes));
+libfuzzer_sys::fuzz_target!(init: plant("certificate", seeds()), |bytes: &[u8]| check(bytes));

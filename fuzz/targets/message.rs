@@ -16,7 +16,7 @@ fn seeds() -> impl Iterator<Item = Message> {
         ToMember::Propose { view: View(0), parcel: Parcel { block, contents: vec![vec![1].into()] } };
     let tip = Tip { successions: vec![CLUSTER.handover()], certificate: answer.certificate.clone() };
     let pass = Pass::new(&key(0), ClusterId::default(), &key(1).public());
-    let uploader = Uploader { tag, pass, ring, project: ProjectId(1) };
+    let uploader = Uploader { tag, pass, ring, epoch: Epoch(0), project: ProjectId(1) };
     [
         Message::Ring(ToRing::Member { ring, epoch: Epoch(0), message: propose }),
         Message::Tree(ToTree::Holder { ring, message: ToHolder::Compared(tip) }),
