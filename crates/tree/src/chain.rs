@@ -8,7 +8,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use keel_machine::{Context, Instant, Snapshot};
-use keel_proof::{Block, Certificate, Epoch, Head, Height, Invalid, Lineage, Verified, Verifier};
+use keel_proof::{
+    Block, Certificate, Committee, Epoch, Hash, Head, Height, Invalid, Lineage, Verified, Verifier,
+};
 use keel_rules::{Error, Rules};
 use keel_wire::tree::{Push, Tip};
 
@@ -42,6 +44,8 @@ pub enum Pushed {
     Level,
     /// Its blocks begin past our head.
     Gap,
+    /// A later epoch does not build on our head: the administrators recovered the ring from an earlier one.
+    Diverged(Lineage),
     Advance(Snapshot, Vec<Arc<Block>>),
 }
 
@@ -56,8 +60,13 @@ impl Chain {
 
     /// The newest head, for a peer that knows `epoch`.
     pub fn tip(&self, epoch: Epoch) -> Tip {
-        let successions = self.snapshot.lineage.since(epoch).to_vec();
-        Tip { successions, certificate: (*self.snapshot.certificate).clone() }
+        self.tip_at(&self.snapshot.certificate, epoch)
+    }
+
+    fn tip_at(&self, certificate: &Certificate, known: Epoch) -> Tip {
+        let unknown = epoch_after(&certificate.head).0.saturating_sub(known.0) as usize;
+        let successions = self.snapshot.lineage.since(known).iter().take(unknown).cloned().collect();
+        Tip { successions, certificate: certificate.clone() }
     }
 
     /// `blocks` end in the snapshot's head. Unless they begin at ours, the window starts anew.
@@ -103,17 +112,30 @@ impl Chain {
                 }
             }
         }
-        let height = certificate.head.height;
-        let epoch = blocks.first().map_or(certificate.head.epoch, |first| first.head.epoch);
-        let successions = self.snapshot.lineage.since(epoch).iter();
-        let successions = successions.take_while(|next| next.last_head().height <= height).cloned().collect();
-        let tip = Tip { successions, certificate: certificate.clone() };
-        (Push { blocks, tip, more: height < self.head().height }, bytes)
+        let known = blocks.first().map_or(certificate.head.epoch, |first| self.epoch_before(&first.head));
+        let more = certificate.head.height < self.head().height;
+        (Push { blocks, tip: self.tip_at(certificate, known), more }, bytes)
+    }
+
+    /// The epoch that whoever holds this head's parent must know. A handover tells of the next epoch, but
+    /// the head that a recovery builds on does not.
+    fn epoch_before(&self, head: &Head) -> Epoch {
+        let recovered = |epoch: &Epoch| {
+            self.snapshot
+                .lineage
+                .committee_at(*epoch)
+                .is_some_and(|next| next.recovered_from == Some(head.parent))
+        };
+        (0..=head.epoch.0).rev().map(Epoch).find(|epoch| !recovered(epoch)).unwrap_or_default()
     }
 
     pub fn check(&self, context: &Context, push: Push) -> Result<Pushed, Error> {
         let (ours, theirs) = (&self.snapshot.certificate, &push.tip.certificate);
         let height = ours.head.height;
+        let later_epoch = theirs.head.epoch > ours.head.epoch;
+        if later_epoch && theirs.head.height <= height {
+            return Ok(Pushed::Diverged(verify_tip(&context.verifier, &self.snapshot.lineage, push.tip)?.0));
+        }
         if theirs.head.height < height {
             return Ok(Pushed::Stale);
         }
@@ -129,7 +151,10 @@ impl Chain {
             return Ok(Pushed::Gap);
         }
         let (lineage, certificate) = verify_tip(&context.verifier, &self.snapshot.lineage, push.tip)?;
-        check_links(self.head(), &blocks, &certificate.head)?;
+        if builds_on(&blocks, &certificate.head)? != self.head().hash() {
+            let elsewhere = Invalid::Malformed("pushed blocks do not follow our head");
+            return if later_epoch { Ok(Pushed::Diverged(lineage)) } else { Err(elsewhere.into()) };
+        }
         let (mut parent, mut state) = (self.head(), self.snapshot.state.clone());
         for block in &blocks {
             let committee = Arc::clone(committee_of(&lineage, &block.head)?);
@@ -152,20 +177,25 @@ pub fn verify_tip(
     lineage.extend(verifier, &tip.successions)?;
     let certificate =
         verifier.certificate(committee_of(&lineage, &tip.certificate.head)?, tip.certificate)?;
-    let head = &certificate.head;
-    let expected = if head.handover.is_some() { head.epoch.next() } else { head.epoch };
+    let expected = epoch_after(&certificate.head);
     match lineage.committee().epoch {
         found if found == expected => Ok((lineage, certificate)),
         found => Err(Invalid::Epoch { expected, found }),
     }
 }
 
-fn committee_of<'a>(lineage: &'a Lineage, head: &Head) -> Result<&'a Arc<keel_proof::Committee>, Invalid> {
+/// The epoch of the block that follows this head, unless the ring is recovered.
+pub fn epoch_after(head: &Head) -> Epoch {
+    if head.handover.is_some() { head.epoch.next() } else { head.epoch }
+}
+
+fn committee_of<'a>(lineage: &'a Lineage, head: &Head) -> Result<&'a Arc<Committee>, Invalid> {
     let unknown = Invalid::Epoch { expected: lineage.committee().epoch, found: head.epoch };
     lineage.committee_at(head.epoch).ok_or(unknown)
 }
 
-fn check_links(ours: &Head, blocks: &[Arc<Block>], certified: &Head) -> Result<(), Invalid> {
+/// Checks that the blocks lead to the certified head, and gives the hash of the head before them.
+fn builds_on(blocks: &[Arc<Block>], certified: &Head) -> Result<Hash, Invalid> {
     let mut expected = certified.hash();
     for block in blocks.iter().rev() {
         if block.head.hash() != expected || block.batch.hash() != block.head.batch {
@@ -173,9 +203,5 @@ fn check_links(ours: &Head, blocks: &[Arc<Block>], certified: &Head) -> Result<(
         }
         expected = block.head.parent;
     }
-    if expected == ours.hash() {
-        Ok(())
-    } else {
-        Err(Invalid::Malformed("pushed blocks do not follow our head"))
-    }
+    Ok(expected)
 }

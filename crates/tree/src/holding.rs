@@ -28,6 +28,9 @@ const CHECKPOINT_EVERY: Duration = Duration::from_secs(10);
 /// A `Behind` this soon after a `Copied` crossed it on the way. If it is meant, it is repeated.
 const CROSSING: Duration = Duration::from_millis(200);
 
+/// A ring part that holds a ring tells of it more often than this.
+const ROOTED: Duration = Duration::from_secs(10);
+
 pub struct Holding {
     /// The newest known, which may be ahead of the chain's.
     lineage: Lineage,
@@ -38,6 +41,8 @@ pub struct Holding {
     following: Option<Following>,
     transfer: Option<Transfer>,
     crossing_until: Instant,
+    /// Set while our ring part holds the ring, as it does before it has a seat when it joins.
+    rooted_until: Option<Instant>,
     demand: Demand,
     feed: Feed,
     supply: Supply,
@@ -62,6 +67,7 @@ impl Holding {
             following: None,
             transfer: None,
             crossing_until: Instant::default(),
+            rooted_until: None,
             demand: Demand::default(),
             feed: Feed::default(),
             supply: Supply::default(),
@@ -125,7 +131,7 @@ impl Holding {
 /// What the rest of this server tells.
 impl Holding {
     pub fn on_certified(&mut self, turn: &mut Turn, snapshot: Snapshot, blocks: Vec<Arc<Block>>) {
-        self.stop_following();
+        self.take_root(turn);
         self.current = true;
         self.advance(turn, snapshot, blocks);
     }
@@ -135,13 +141,14 @@ impl Holding {
             return;
         }
         self.learn(lineage);
-        self.stop_following();
+        self.take_root(turn);
         self.current = false;
         self.copy_as_member(turn, damaged);
     }
 
-    /// For a primary that followed the catalog, and now sits in it.
-    fn stop_following(&mut self) {
+    /// A primary follows the catalog only while its own ring part does not hold it.
+    fn take_root(&mut self, turn: &Turn) {
+        self.rooted_until = Some(turn.after(ROOTED));
         if self.following.take().is_some() {
             self.transfer = None;
         }
@@ -252,6 +259,12 @@ impl Holding {
                 following.parent.leave(turn, Offence::Slow)
             }
             Some(Ok(Pushed::Gap)) | None => self.transfer = Some(self.copy_from(turn, vec![from])),
+            Some(Ok(Pushed::Diverged(lineage))) => {
+                turn.rare("dropped a state that a recovery left behind");
+                following.parent.mend();
+                (self.chain, self.current) = (None, false);
+                self.learn(&lineage);
+            }
             Some(Err(Error::Invalid(why))) => {
                 turn.blame(from, why);
                 following.parent.leave(turn, Offence::Lied);
@@ -281,7 +294,7 @@ impl Holding {
         let parent = self.following.as_ref().filter(|_| self.transfer.is_none()).map(|f| f.parent.deadline());
         let feed = self.chain.as_ref().filter(|_| self.current).and_then(|chain| self.feed.deadline(chain));
         let transfer = self.transfer.as_ref().and_then(Transfer::deadline);
-        [parent, feed, transfer, self.supply.deadline(budget_opens), self.reads.deadline()]
+        [parent, feed, transfer, self.rooted_until, self.supply.deadline(budget_opens), self.reads.deadline()]
             .into_iter()
             .flatten()
             .min()
@@ -319,10 +332,12 @@ impl Holding {
 
     fn start_or_stop_following(&mut self, turn: &mut Turn) {
         let (place, ring) = (turn.place, turn.ring);
+        self.rooted_until.take_if(|until| turn.passed(*until));
         let wanted = may_follow(place, ring)
+            && self.rooted_until.is_none()
             && (self.demand.lasts(turn.now.instant) || place.always_follows(ring))
             && !place.sits_in(self.lineage.committee());
-        if wanted && self.following.is_none() {
+        if wanted && self.following.is_none() && self.transfer.is_none() {
             self.following = Some(Following {
                 parent: Parent::new(turn, &self.lineage),
                 cut_off_at: turn.after(CUT_OFF),

@@ -17,7 +17,7 @@ use keel_proof::state::State;
 use keel_proof::{Blob, Hash, Height, Invalid, Lineage, ServerId};
 use keel_wire::tree::{Tip, ToHolder};
 
-use crate::chain::verify_tip;
+use crate::chain::{epoch_after, verify_tip};
 use crate::follow::Offence;
 use crate::turn::Turn;
 use descent::Descent;
@@ -109,8 +109,7 @@ impl Transfer {
         let head = &tip.certificate.head;
         let lowest = best.as_ref().map_or(self.floor, |(_, best)| best.certificate.head.height.next());
         // An offer from an epoch that we know to have ended is old, not forged.
-        let reaches = if head.handover.is_some() { head.epoch.next() } else { head.epoch };
-        if head.height < lowest || reaches < self.lineage.committee().epoch {
+        if head.height < lowest || epoch_after(head) < self.lineage.committee().epoch {
             return;
         }
         let context = &turn.place.context;

@@ -121,7 +121,7 @@ impl Round {
     /// 2f+1 good attestations that the snapshot is at or past, in rising order of server.
     fn settle(&mut self, turn: &mut Turn, snapshot: &Snapshot) -> Option<Vec<Attestation>> {
         let (committee, certificate) = (snapshot.lineage.committee(), &snapshot.certificate);
-        if !std::mem::take(&mut self.news) || certificate.head.handover.is_some() {
+        if !std::mem::take(&mut self.news) || certificate.head.epoch != committee.epoch {
             return None;
         }
         loop {
