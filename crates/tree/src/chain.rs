@@ -42,10 +42,10 @@ pub enum Pushed {
     Stale,
     /// It ends in the head that we hold.
     Level,
-    /// Its blocks begin past our head.
+    /// Its blocks begin past our head: some were lost on the way.
     Gap,
-    /// A later epoch does not build on our head: the administrators recovered the ring from an earlier one.
-    Diverged(Lineage),
+    /// No blocks lead there from our head. We are too far behind, or the ring was recovered from an earlier one.
+    OutOfReach,
     Advance(Snapshot, Vec<Arc<Block>>),
 }
 
@@ -134,9 +134,9 @@ impl Chain {
         let height = ours.head.height;
         let later_epoch = theirs.head.epoch > ours.head.epoch;
         if later_epoch && theirs.head.height <= height {
-            return Ok(Pushed::Diverged(verify_tip(&context.verifier, &self.snapshot.lineage, push.tip)?.0));
+            return Ok(Pushed::OutOfReach);
         }
-        if theirs.head.height < height {
+        if progress(&theirs.head) < progress(&ours.head) {
             return Ok(Pushed::Stale);
         }
         // A later view may certify a head again, and fresh reads then need that certificate.
@@ -148,12 +148,12 @@ impl Chain {
         if theirs.head.height > height
             && blocks.first().is_none_or(|first| first.head.height != height.next())
         {
-            return Ok(Pushed::Gap);
+            return Ok(if blocks.is_empty() { Pushed::OutOfReach } else { Pushed::Gap });
         }
         let (lineage, certificate) = verify_tip(&context.verifier, &self.snapshot.lineage, push.tip)?;
         if builds_on(&blocks, &certificate.head)? != self.head().hash() {
             let elsewhere = Invalid::Malformed("pushed blocks do not follow our head");
-            return if later_epoch { Ok(Pushed::Diverged(lineage)) } else { Err(elsewhere.into()) };
+            return if later_epoch { Ok(Pushed::OutOfReach) } else { Err(elsewhere.into()) };
         }
         let (mut parent, mut state) = (self.head(), self.snapshot.state.clone());
         for block in &blocks {
@@ -182,6 +182,11 @@ pub fn verify_tip(
         found if found == expected => Ok((lineage, certificate)),
         found => Err(Invalid::Epoch { expected, found }),
     }
+}
+
+/// Orders heads. A recovery that lost some may go back in height, but only in a later epoch.
+pub fn progress(head: &Head) -> (Epoch, Height) {
+    (head.epoch, head.height)
 }
 
 /// The epoch of the block that follows this head, unless the ring is recovered.

@@ -13,7 +13,7 @@ use keel_rules::Error;
 use keel_wire::reply::Declined;
 use keel_wire::tree::{Purpose, Push, Read, ToHolder};
 
-use crate::chain::{Chain, Pushed};
+use crate::chain::{Chain, Pushed, progress};
 use crate::copy::{Supply, Transfer};
 use crate::follow::{Demand, Feed, Offence, Parent};
 use crate::place::Place;
@@ -174,7 +174,11 @@ impl Holding {
             self.crossing_until = turn.after(CROSSING);
             turn.out.push(Action::Tell(Part::Ring, Event::Copied(snapshot.clone())));
         }
-        if self.chain.as_ref().is_none_or(|chain| chain.head().height <= snapshot.certificate.head.height) {
+        if self
+            .chain
+            .as_ref()
+            .is_none_or(|chain| progress(chain.head()) <= progress(&snapshot.certificate.head))
+        {
             self.advance(turn, snapshot, Vec::new());
         }
     }
@@ -244,7 +248,7 @@ impl Holding {
         if from != following.parent.server() || self.transfer.is_some() {
             return;
         }
-        let (more, bare) = (push.more, push.blocks.is_empty());
+        let more = push.more;
         let chain = self.chain.as_ref().filter(|_| !self.damaged);
         match chain.map(|chain| chain.check(&turn.place.context, push)) {
             Some(Ok(Pushed::Stale)) => {}
@@ -254,17 +258,11 @@ impl Holding {
                 self.current |= !more;
                 self.advance(turn, snapshot, blocks);
             }
-            Some(Ok(Pushed::Gap)) if !bare => following.parent.mend(),
-            Some(Ok(Pushed::Gap)) if !following.parent.may_copy(turn) => {
+            Some(Ok(Pushed::Gap)) => following.parent.mend(),
+            Some(Ok(Pushed::OutOfReach)) if !following.parent.may_copy(turn) => {
                 following.parent.leave(turn, Offence::Slow)
             }
-            Some(Ok(Pushed::Gap)) | None => self.transfer = Some(self.copy_from(turn, vec![from])),
-            Some(Ok(Pushed::Diverged(lineage))) => {
-                turn.rare("dropped a state that a recovery left behind");
-                following.parent.mend();
-                (self.chain, self.current) = (None, false);
-                self.learn(&lineage);
-            }
+            Some(Ok(Pushed::OutOfReach)) | None => self.transfer = Some(self.copy_from(turn, vec![from])),
             Some(Err(Error::Invalid(why))) => {
                 turn.blame(from, why);
                 following.parent.leave(turn, Offence::Lied);

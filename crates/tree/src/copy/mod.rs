@@ -14,10 +14,10 @@ use std::time::Duration;
 use keel_machine::{Instant, Snapshot, Ticket};
 use keel_proof::content::ChunkId;
 use keel_proof::state::State;
-use keel_proof::{Blob, Hash, Height, Invalid, Lineage, ServerId};
+use keel_proof::{Blob, Epoch, Hash, Height, Invalid, Lineage, ServerId};
 use keel_wire::tree::{Tip, ToHolder};
 
-use crate::chain::{epoch_after, verify_tip};
+use crate::chain::{epoch_after, progress, verify_tip};
 use crate::follow::Offence;
 use crate::turn::Turn;
 use descent::Descent;
@@ -36,8 +36,8 @@ pub struct Transfer {
     /// Those that have not failed us.
     sources: Vec<ServerId>,
     lineage: Lineage,
-    /// No lower state is taken.
-    floor: Height,
+    /// No earlier state is taken.
+    floor: (Epoch, Height),
     /// The root's serial in a state whose stored nodes each vouch for all below them, content included.
     base: Option<u64>,
     /// A member's content.
@@ -64,7 +64,7 @@ impl Transfer {
         damaged: bool,
     ) -> Self {
         let base = held.filter(|_| !damaged).and_then(|held| root_serial(&held.state));
-        let floor = held.map_or(Height(0), |held| held.certificate.head.height);
+        let floor = held.map(|held| progress(&held.certificate.head)).unwrap_or_default();
         let stage = ask_for_offers(turn, &sources, &lineage);
         turn.rare("copied a state");
         Self { sources, lineage, floor, base, refill: None, rounds: 0, round_began: turn.now.instant, stage }
@@ -107,9 +107,9 @@ impl Transfer {
         let Some(at) = silent.iter().position(|source| *source == from) else { return };
         silent.swap_remove(at);
         let head = &tip.certificate.head;
-        let lowest = best.as_ref().map_or(self.floor, |(_, best)| best.certificate.head.height.next());
+        let lowest = best.as_ref().map_or(self.floor, |(_, best)| progress(&best.certificate.head));
         // An offer from an epoch that we know to have ended is old, not forged.
-        if head.height < lowest || epoch_after(head) < self.lineage.committee().epoch {
+        if progress(head) < lowest || epoch_after(head) < self.lineage.committee().epoch {
             return;
         }
         let context = &turn.place.context;
@@ -180,7 +180,12 @@ impl Transfer {
         self.stage = match best.take() {
             Some((source, snapshot)) => {
                 let head = &snapshot.certificate.head;
-                (self.floor, self.lineage) = (head.height, snapshot.lineage.clone());
+                let (epoch, height) = self.floor;
+                // After a recovery that went back, serials are used a second time.
+                if snapshot.lineage.since(epoch).iter().any(|next| next.last_head().height < height) {
+                    self.base = None;
+                }
+                (self.floor, self.lineage) = (progress(head), snapshot.lineage.clone());
                 let descent = Descent::new(source, head.root, self.base);
                 Stage::Fetching(snapshot, descent)
             }

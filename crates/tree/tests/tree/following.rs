@@ -170,6 +170,24 @@ fn a_restarted_member_answers_nothing_until_its_ring_has_caught_up() {
 }
 
 #[test]
+fn followers_go_through_a_recovery_even_one_that_loses_their_head() {
+    let mut world = World::new(4);
+    let server = world.ranked(HOME)[1];
+    world.ring.recover(world.ring.last.clone());
+    world.save("a", b"kept");
+    assert!(world.is_current(server));
+
+    let kept = world.ring.last.clone();
+    world.save("a", b"lost");
+    world.run_busy(ms(500));
+    world.ring.recover(kept);
+    world.run_busy(ms(1500));
+    assert!(world.is_current(server));
+    assert_eq!(world.cat(server, "a"), b"kept");
+    assert!(world.blamed().is_empty());
+}
+
+#[test]
 fn everyone_learns_a_new_layout() {
     let mut world = World::new(6);
     world.publish(Record::Site(Site { id: SiteId(9), name: "nairobi".into(), round_trips_ms: Vec::new() }));

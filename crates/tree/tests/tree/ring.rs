@@ -15,7 +15,7 @@ pub fn key(purpose: &str, number: u64) -> SecretKey {
 pub struct Ring {
     directory: Arc<Directory>,
     pub lineage: Lineage,
-    last: Executed,
+    pub last: Executed,
     pub snapshot: Option<Snapshot>,
     pub view: View,
     verifier: Verifier,
@@ -77,6 +77,19 @@ impl Ring {
         let (block, executed) = draft.finish().unwrap();
         self.last = executed;
         Event::Certified { snapshot: self.sign(), blocks: vec![Arc::new(block)] }
+    }
+
+    /// The administrators order a new epoch that builds on this head.
+    pub fn recover(&mut self, last: Executed) {
+        let next = Committee {
+            recovered_from: Some(last.head.hash()),
+            ..self.lineage.committee().successor(self.view)
+        };
+        let command = Command::Recover { last: Box::new(last.head.clone()), next: Box::new(next) };
+        let order = Order::new(self.directory.cluster, command).signed_by(&key("administrator", 0));
+        let mandate = Mandate { charter: self.directory.founding.charter(), rotations: Vec::new(), order };
+        self.lineage.extend(&self.verifier, &[Succession::Recovery(Box::new(mandate))]).unwrap();
+        self.last = last;
     }
 
     /// Certifies the last head, in the present view.
