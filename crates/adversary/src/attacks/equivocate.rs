@@ -119,6 +119,10 @@ impl Equivocate {
             Some(fork) => fork,
             None => fork_below(insider, &rules, view, head)?,
         };
+        // The fork may have taken in a handover that the real chain did not, and nothing extends that.
+        if fork.head.handover.is_some() == (fork.head.epoch == rules.committee.epoch) {
+            return None;
+        }
         // A different stamp makes even an empty block differ.
         let mut draft = rules.draft(&fork.head, &fork.state, view, head.time + Duration::from_micros(1));
         let mut contents = Vec::new();

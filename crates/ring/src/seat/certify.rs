@@ -77,7 +77,7 @@ impl Seat {
         self.term.tally.drop_long_before(height);
         self.term.proposed = self.term.proposed.split_off(&height.next());
         self.term.lead.iter_mut().for_each(|lead| lead.certified(height));
-        self.watch.certified(step.instant());
+        self.watch.certified(step.instant(), height);
     }
 
     /// A request has its outcome.

@@ -63,6 +63,7 @@ impl Seat {
         assert!(self.term.promise.prepared < Some(position), "a member prepares once at each position");
         self.term.promise.tip = Some(head);
         self.term.promise.prepared = Some(position);
+        self.watch.prepared(step.instant(), head.height);
         self.log_promise(step);
         self.pledge(step, Claim::Vote(Phase::Prepare, Ballot { position, head: head.hash }));
     }

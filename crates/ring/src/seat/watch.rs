@@ -7,13 +7,14 @@
 //! - a new view does not begin.
 //!
 //! The bound is made from configured delays, so no member can stretch it by being slow. Only a run of
-//! more than f failed leaders does, for then the fault is not theirs.
+//! more than f failed leaders does, for then the fault is not theirs. The stretch ends as soon as
+//! the votes flow at their usual pace, or the next liar to lead would have all of it to play with.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use keel_machine::Instant;
-use keel_proof::{RequestKey, ServerId, View};
+use keel_proof::{Height, RequestKey, ServerId, View};
 use keel_wire::ring::{Progress, ToMember};
 
 use super::Seat;
@@ -37,6 +38,9 @@ const HOME_PROBATION: Duration = Duration::from_secs(2);
 /// Each time this long passes with no change of view, one failed leader is forgotten.
 const CALM: Duration = Duration::from_secs(5);
 
+/// All failed leaders are forgotten once every block that we timed for this long was certified in good time.
+const BRISK: Duration = Duration::from_millis(750);
+
 /// The bound doubles at most this many times.
 const STRETCHES: u32 = 4;
 
@@ -47,6 +51,10 @@ pub(super) struct Watch {
     last_certified: Instant,
     failed_leaders: u32,
     calm_since: Instant,
+    /// One block at a time is timed, from our prepare vote, so the leader's own delays do not count.
+    timed_block: Option<(Height, Instant)>,
+    /// Since when blocks have been timed, and the longest that one took.
+    pace: Option<(Instant, Duration)>,
     resigned: bool,
     /// We led the last view that began.
     pub led: bool,
@@ -60,6 +68,8 @@ impl Watch {
             last_certified: now,
             failed_leaders: 0,
             calm_since: now,
+            timed_block: None,
+            pace: None,
             resigned: false,
             led: false,
         }
@@ -76,8 +86,16 @@ impl Watch {
         self.resigned = false;
     }
 
-    pub fn certified(&mut self, now: Instant) {
+    pub fn prepared(&mut self, now: Instant, height: Height) {
+        self.timed_block.get_or_insert((height, now));
+    }
+
+    pub fn certified(&mut self, now: Instant, height: Height) {
         self.last_certified = now;
+        if let Some((_, at)) = self.timed_block.take_if(|(timed, _)| *timed <= height) {
+            let (_, slowest) = self.pace.get_or_insert((at, Duration::ZERO));
+            *slowest = now.since(at).max(*slowest);
+        }
     }
 
     pub fn view_began(&mut self, now: Instant) {
@@ -135,10 +153,7 @@ impl Seat {
             // No leader could have done better.
             return self.watch.excuse(now);
         }
-        if now.since(self.watch.calm_since) > CALM * self.stretch() {
-            self.watch.calm_since = now;
-            self.watch.failed_leaders = self.watch.failed_leaders.saturating_sub(1);
-        }
+        self.forget_failures(step);
         if changing_alone {
             self.watch.excuse(now);
         } else if self.term.leader() == self.me && self.term.promise.tip.is_some() && self.term.lead.is_none()
@@ -149,6 +164,22 @@ impl Seat {
             self.complain(step, self.next_good_view(step));
         } else if let Some(view) = self.home_view(step) {
             self.complain(step, view);
+        }
+    }
+
+    fn forget_failures(&mut self, step: &Step) {
+        let now = step.instant();
+        if now.since(self.watch.calm_since) > CALM * self.stretch() {
+            self.watch.calm_since = now;
+            self.watch.failed_leaders = self.watch.failed_leaders.saturating_sub(1);
+        }
+        let last_certified = self.watch.last_certified;
+        if let Some((_, slowest)) =
+            self.watch.pace.take_if(|(since, _)| last_certified.since(*since) >= BRISK)
+            && slowest <= self.save_time(step) + SLACK / 2
+            && !step.throughput.at_capacity(now)
+        {
+            self.watch.failed_leaders = 0;
         }
     }
 
@@ -253,6 +284,7 @@ impl Seat {
         }
         self.watch.led |= leader == self.me;
         self.watch.resigned = false;
+        (self.watch.timed_block, self.watch.pace) = (None, None);
         self.watch.calm_since = now;
         self.watch.excused_until = now;
     }

@@ -1,0 +1,34 @@
+//! A fixed batch of seeds. `cargo xtask sim --seed S` tells the story of one that fails.
+
+use keel_sim::{Detail, batch, storm};
+
+/// If the batch stops reaching one of these, the storms have gone soft.
+const PATHS: [&str; 10] = [
+    "asked for a new voting key",
+    "caught up by a copy",
+    "deposed a leader",
+    "entered a new epoch",
+    "fetched an invalid block",
+    "found its disk rolled back",
+    "joined a view by its votes",
+    "kept evidence",
+    "left a parent that trailed",
+    "voted again for a handover",
+];
+
+#[test]
+fn no_storm_breaks_a_promise() {
+    let threads = std::thread::available_parallelism().map_or(1, |cores| cores.get().min(8));
+    let summary = batch(0..160, threads, |_, _| {});
+    assert!(summary.failures.is_empty(), "{:#?}", summary.failures);
+    assert!(summary.updates >= 160 * 200);
+    PATHS.iter().for_each(|path| assert!(summary.rare.contains_key(path), "no seed {path}:\n{summary}"));
+}
+
+#[test]
+fn a_seed_replays_exactly() {
+    let reports = |()| (0..6).map(|seed| storm(seed, Detail::Nothing)).collect::<Vec<_>>();
+    let [first, second] = [(); 2].map(reports);
+    assert_eq!(first, second);
+    assert_ne!(first[0].digest, first[1].digest);
+}
