@@ -44,10 +44,10 @@ fn without_a_quorum_updates_wait_and_fresh_reads_fail_until_it_is_back() {
 #[test]
 fn more_than_f_liars_fork_a_ring_and_the_checkers_say_so() {
     let twins = vec![ServerId(1), ServerId(2)];
-    let mut sim = Sim::new(0, Shape { twins: twins.clone(), ..Shape::tolerating(1) }, Detail::Faults);
+    let mut sim = Sim::new(0, Shape { twins, ..Shape::tolerating(1) }, Detail::Faults);
     let side = [servers(&[3]), vec![Node::User(3)]].concat();
     let others = [servers(&[0, 4, 5]), vec![Node::User(0)]].concat();
-    twins.iter().for_each(|twin| sim.split_twins(*twin, &side));
+    sim.split_twins(&side);
     sim.cut(&side, &others);
     sim.cut(&others, &side);
     for user in [0, 3] {

@@ -143,7 +143,7 @@ impl Seat {
         }
         let (led, start) = (self.term.leader() == self.me, Tip::from(last.last_head()));
         let ended = std::mem::replace(&mut self.term, Term::new(Arc::clone(self.lineage.committee()), start));
-        self.watch.forget_complaints();
+        self.watch.epoch_began();
         self.joining = self.joining.take().filter(|_| !self.is_member());
         // A leaver stays a guest for a moment, to see the ring go on without it.
         ended

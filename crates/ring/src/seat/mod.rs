@@ -11,6 +11,7 @@ mod intake;
 mod obey;
 mod propose;
 mod rejoin;
+mod strays;
 mod view_change;
 mod vote;
 mod watch;
@@ -41,6 +42,7 @@ use self::peers::Peers;
 use self::pool::Pool;
 use self::propose::Lead;
 use self::rejoin::Rejoin;
+use self::strays::Strays;
 use self::tally::Tally;
 use self::view_change::Changes;
 use self::waiters::Waiters;
@@ -65,6 +67,7 @@ pub(crate) struct Seat {
     peers: Peers,
     watch: Watch,
     bench: Bench,
+    strays: Strays,
     catch_up: CatchUp,
     rejoin: Rejoin,
     /// The mandate that gives us a seat, until we have it.
@@ -148,6 +151,7 @@ impl Seat {
             peers: Peers::default(),
             watch: Watch::new(step.instant()),
             bench: Bench::default(),
+            strays: Strays::default(),
             catch_up: CatchUp::default(),
             rejoin: Rejoin::new(step),
             joining: None,

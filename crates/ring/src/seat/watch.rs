@@ -81,7 +81,9 @@ impl Watch {
         recent.map_or(View(0), |(view, _)| *view)
     }
 
-    pub fn forget_complaints(&mut self) {
+    /// An epoch may begin under a leader that was deposed, which must not inherit a stretched bound.
+    pub fn epoch_began(&mut self) {
+        self.failed_leaders = 0;
         self.complaints.clear();
         self.resigned = false;
     }
@@ -162,7 +164,7 @@ impl Seat {
             self.complain(step, self.term.view().next());
         } else if self.leader_has_failed(step) {
             self.complain(step, self.next_good_view(step));
-        } else if let Some(view) = self.home_view(step) {
+        } else if let Some(view) = self.view_for_strays(now).into_iter().chain(self.home_view(step)).min() {
             self.complain(step, view);
         }
     }
@@ -269,12 +271,12 @@ impl Seat {
         views.take(self.term.committee.members.len() - 1)
     }
 
-    /// Benches the leader that `next` replaces, unless the ring is only going home.
+    /// Benches the leader that `next` replaces, unless the ring is only going home or fetching a stray.
     pub(super) fn judge_outgoing_leader(&mut self, step: &mut Step, next: View) {
         let (now, leader) = (step.instant(), self.term.leader());
         let going_home = self.term.committee.leader(next) == &self.term.committee.members[0]
             && self.home_view(step).is_some();
-        if !going_home && self.rejoin.is_done() {
+        if !self.fetches_strays(now, next) && !going_home && self.rejoin.is_done() {
             step.rare(self.ring(), "deposed a leader");
             let absent =
                 self.watch.resigned || leader == self.me || self.peers.fit_for(now, leader).is_none();

@@ -104,7 +104,7 @@ impl Mischief {
             Kind::Attack => self.attack(sim, victim),
             Kind::Twins => {
                 let audience = self.dice.some(50, sim.nodes());
-                sim.shape.twins.clone().into_iter().for_each(|twin| sim.split_twins(twin, &audience));
+                sim.split_twins(&audience);
                 self.partition_along(sim, &audience)
             }
         };

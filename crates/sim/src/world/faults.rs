@@ -9,7 +9,7 @@ use keel_machine::{Context, Input, Part, Peer};
 use keel_proof::{ServerId, Time};
 use keel_wire::Message;
 
-use super::host::{Host, Reach};
+use super::host::{Host, Reach, Side};
 use super::process::{Process, Task};
 use super::{Damage, Detail, Happening, Node, Sim, SimulatedDisk, Weather};
 use crate::shape::key;
@@ -184,7 +184,7 @@ impl Sim {
             Node::Server(server) => Peer::Server(server),
             Node::User(user) => Peer::Client(self.users[user].link),
         };
-        self.send(Peer::Server(from), to, message);
+        self.send(Peer::Server(from), None, to, message);
     }
 
     /// Breaks all of a user's connections, and makes new ones.
@@ -220,14 +220,20 @@ impl Sim {
         tallies
     }
 
-    /// From now on `audience` talks to this server's twin, and everyone else to the server.
-    pub fn split_twins(&mut self, server: ServerId, audience: &[Node]) {
-        self.tell_of(format_args!("s{server}'s twin talks to {}", names(audience)));
-        self.suspects.liars.insert(server);
-        let (theirs, ours) = self.nodes().into_iter().partition(|node| audience.contains(node));
-        let (first, twin) = self.hosts_of(server);
-        self.hosts[first].reach = Reach::Only(ours);
-        self.hosts[twin.expect("the shape names the twins")].reach = Reach::Only(theirs);
+    /// From now on `audience` talks to the second of every pair of twins, and everyone else to the first.
+    pub fn split_twins(&mut self, audience: &[Node]) {
+        let twins: Vec<_> = self.shape.twins.iter().copied().map(Node::Server).collect();
+        self.tell_of(format_args!("the twins of {} talk to {}", names(&twins), names(audience)));
+        let others = self.nodes().into_iter().filter(|node| !audience.contains(node));
+        let first_reach: BTreeSet<_> = others.chain(twins.clone()).collect();
+        let second_reach: BTreeSet<_> = audience.iter().copied().chain(twins).collect();
+        for &server in &self.shape.twins {
+            self.suspects.liars.insert(server);
+            let (first, second) = self.hosts_of(server);
+            self.hosts[first].reach = Reach::Only(Side::First, first_reach.clone());
+            self.hosts[second.expect("it has a twin")].reach =
+                Reach::Only(Side::Second, second_reach.clone());
+        }
     }
 
     pub fn is_liar(&self, server: ServerId) -> bool {

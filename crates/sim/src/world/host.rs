@@ -34,7 +34,14 @@ pub enum Reach {
     All,
     /// A twin that hears everything, and is not heard.
     Shadow,
-    Only(BTreeSet<Node>),
+    /// One of two twins that are split. It talks to these, and to the other servers' twins on its side.
+    Only(Side, BTreeSet<Node>),
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Side {
+    First,
+    Second,
 }
 
 impl Host {
@@ -59,15 +66,20 @@ impl Host {
         Now { instant: Instant(now - self.started), time }
     }
 
-    pub fn hears(&self, node: Node) -> bool {
-        matches!(self.reach, Reach::Shadow) || self.speaks_to(node)
+    pub fn side(&self) -> Option<Side> {
+        if let Reach::Only(side, _) = self.reach { Some(side) } else { None }
+    }
+
+    pub fn hears(&self, node: Node, from: Option<Side>) -> bool {
+        let across = self.side().zip(from).is_some_and(|(ours, theirs)| ours != theirs);
+        matches!(self.reach, Reach::Shadow) || self.speaks_to(node) && !across
     }
 
     pub fn speaks_to(&self, node: Node) -> bool {
         match &self.reach {
             Reach::All => true,
             Reach::Shadow => false,
-            Reach::Only(nodes) => nodes.contains(&node),
+            Reach::Only(_, nodes) => nodes.contains(&node),
         }
     }
 }

@@ -30,7 +30,7 @@ use crate::history::{CallId, History, Told};
 use crate::shape::DAWN;
 use crate::{Dice, Shape};
 use agenda::Agenda;
-use host::Host;
+use host::{Host, Side};
 use network::Network;
 use process::{Effect, Task};
 use trace::Trace;
@@ -65,10 +65,26 @@ pub struct Sim {
 }
 
 enum Happening {
-    Task { host: usize, run: u32, task: Task },
-    Arrival { from: Peer, to: Peer, message: Message },
-    Poll { user: usize },
-    Link { user: usize, server: ServerId, up: bool },
+    Task {
+        host: usize,
+        run: u32,
+        task: Task,
+    },
+    /// From a twin that has been split off, `side` says which of the two it is.
+    Arrival {
+        from: Peer,
+        side: Option<Side>,
+        to: Peer,
+        message: Message,
+    },
+    Poll {
+        user: usize,
+    },
+    Link {
+        user: usize,
+        server: ServerId,
+        up: bool,
+    },
 }
 
 impl Sim {
@@ -80,7 +96,7 @@ impl Sim {
         match happening {
             Happening::Task { host, run, task } if run == self.hosts[host].run => self.run_task(host, task),
             Happening::Task { .. } => {}
-            Happening::Arrival { from, to, message } => self.deliver(from, to, message),
+            Happening::Arrival { from, side, to, message } => self.deliver(from, side, to, message),
             Happening::Poll { user } => self.run_user(user, |user| {
                 user.next_poll.take_if(|due| *due <= now.instant);
                 user.core.poll(now, &mut user.outputs);
@@ -97,11 +113,11 @@ impl Sim {
         Now { instant: Instant(self.agenda.now), time: DAWN + self.agenda.now }
     }
 
-    fn deliver(&mut self, from: Peer, to: Peer, message: Message) {
+    fn deliver(&mut self, from: Peer, side: Option<Side>, to: Peer, message: Message) {
         let (sender, now) = (self.node(from), self.clock());
         match (from, to, Part::of(&message), message) {
             (_, Peer::Server(server), Some(part), message) => {
-                let hears = |host: &usize| self.hosts[*host].hears(sender);
+                let hears = |host: &usize| self.hosts[*host].hears(sender, side);
                 let (first, twin) = self.hosts_of(server);
                 let (first, twin) = (Some(first).filter(hears), twin.filter(hears));
                 if let Some(twin) = twin {
@@ -194,11 +210,11 @@ impl Sim {
         } else if self.hosts[index].speaks_to(self.node(to)) {
             self.violations
                 .extend(self.witness.sent(self.agenda.now, server, &message, &self.suspects).err());
-            self.send(Peer::Server(server), to, message);
+            self.send(Peer::Server(server), self.hosts[index].side(), to, message);
         }
     }
 
-    fn send(&mut self, from: Peer, to: Peer, message: Message) {
+    fn send(&mut self, from: Peer, side: Option<Side>, to: Peer, message: Message) {
         let (sender, receiver) = (self.node(from), self.node(to));
         let Some((here, there)) = self.site_of(sender).zip(self.site_of(receiver)) else { return };
         let delay = self.directory.delay(here, there).max(LOCAL_DELAY);
@@ -207,10 +223,10 @@ impl Sim {
         self.say(Detail::Messages, format_args!("{sender} {arrow} {receiver} {message:?}"));
         self.trace.mix((sender, receiver));
         if let Some(late) = second {
-            self.agenda.after(delay + late, Happening::Arrival { from, to, message: message.clone() });
+            self.agenda.after(delay + late, Happening::Arrival { from, side, to, message: message.clone() });
         }
         if let Some(late) = first {
-            self.agenda.after(delay + late, Happening::Arrival { from, to, message });
+            self.agenda.after(delay + late, Happening::Arrival { from, side, to, message });
         }
     }
 
@@ -224,7 +240,9 @@ impl Sim {
         }
         for deed in deeds {
             match deed {
-                Deed::Send(server, message) => self.send(Peer::Client(link), Peer::Server(server), message),
+                Deed::Send(server, message) => {
+                    self.send(Peer::Client(link), None, Peer::Server(server), message)
+                }
                 Deed::End(id, result) => self.end_call(index, id, result),
             }
         }
