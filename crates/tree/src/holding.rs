@@ -210,14 +210,14 @@ impl Holding {
                     following.parent.on_compared(turn, from, tip, self.chain.as_ref().map(Chain::head));
                 }
             }
-            ToHolder::FetchChunks(Purpose::Read, chunks) => {
+            ToHolder::FetchChunks(purpose @ (Purpose::Read | Purpose::Stream), chunks) => {
                 // Members ask each other directly, so a request from one goes no further.
-                self.reads.contents.on_fetch(turn, from, &chunks, !turn.place.is_primary(from));
+                self.reads.contents.on_fetch(turn, from, purpose, &chunks, !turn.place.is_primary(from));
             }
-            ToHolder::Chunks(Purpose::Read, chunks) => {
-                chunks
-                    .into_iter()
-                    .for_each(|(chunk, bytes)| self.reads.contents.on_chunk(turn, from, chunk, bytes));
+            ToHolder::Chunks(purpose @ (Purpose::Read | Purpose::Stream), chunks) => {
+                for (chunk, bytes) in chunks {
+                    self.reads.contents.on_chunk(turn, from, purpose, chunk, bytes);
+                }
             }
             copying => self.on_copy_message(turn, from, copying),
         }

@@ -17,6 +17,8 @@ pub const CHUNKS_A_FETCH: usize = 64;
 /// What a source is allowed beyond its round trip, while there are others to ask.
 const READ_PATIENCE: Duration = Duration::from_millis(80);
 const COPY_PATIENCE: Duration = Duration::from_millis(1500);
+/// Large chunks queue behind each other, and a hedge would move them twice.
+const LARGE_CHUNK_TIME: Duration = Duration::from_millis(60);
 /// What the last source is allowed.
 const LAST_PATIENCE: Duration = Duration::from_secs(3);
 
@@ -144,6 +146,9 @@ impl<W> Pulls<W> {
     fn ask_next(&mut self, turn: &Turn, chunk: ChunkId, sources: &[ServerId]) -> Option<ServerId> {
         let (stripes, patience) = match self.purpose {
             Purpose::Read => (1, READ_PATIENCE),
+            Purpose::Stream => {
+                (1, (READ_PATIENCE + LARGE_CHUNK_TIME * self.pulls.len() as u32).min(COPY_PATIENCE))
+            }
             Purpose::Copy => (COPY_STRIPES, COPY_PATIENCE),
         };
         let pull = self.pulls.get_mut(&chunk)?;

@@ -113,6 +113,8 @@ pub enum Purpose {
     Read,
     /// A member is refilling its disk, which waits its turn.
     Copy,
+    /// A reader is waiting for part of a large file, and may have many more chunks on their way.
+    Stream,
 }
 
 impl ToTree {

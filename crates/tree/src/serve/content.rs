@@ -23,7 +23,8 @@ const HOT_CHUNKS: usize = 4;
 const MESSAGE_BYTES: usize = 256 << 10;
 
 pub struct Contents {
-    pulls: Pulls<Waiter>,
+    reads: Pulls<Waiter>,
+    streams: Pulls<Waiter>,
     /// The most recently read first.
     hot: VecDeque<(ChunkId, Slicer)>,
 }
@@ -60,22 +61,27 @@ impl Delivery {
 
 impl Contents {
     pub fn new() -> Self {
-        Self { pulls: Pulls::new(Purpose::Read), hot: VecDeque::new() }
+        Self { reads: Pulls::new(Purpose::Read), streams: Pulls::new(Purpose::Stream), hot: VecDeque::new() }
+    }
+
+    fn pulls(&mut self, purpose: Purpose) -> &mut Pulls<Waiter> {
+        if purpose == Purpose::Stream { &mut self.streams } else { &mut self.reads }
     }
 
     pub fn deliver(&mut self, turn: &mut Turn, chunk: ChunkId, delivery: Delivery) {
         let hot = self.hot.iter().position(|(id, _)| *id == chunk).and_then(|at| self.hot.remove(at));
         let found =
             hot.map(|(_, slicer)| slicer).or_else(|| turn.place.context.disk.chunk(&chunk).map(Slicer::new));
+        let purpose = if delivery.answer.is_some() { Purpose::Read } else { Purpose::Stream };
         match found {
             Some(slicer) => {
                 delivery.send(turn, &slicer);
                 self.keep_hot(chunk, slicer);
             }
-            None if self.pulls.waiting() >= WAITERS => {
+            None if self.pulls(purpose).waiting() >= WAITERS => {
                 turn.decline(delivery.link, delivery.tag, Declined::Busy)
             }
-            None => self.pulls.want(turn.now.instant, chunk, Waiter::Reader(Box::new(delivery))),
+            None => self.pulls(purpose).want(turn.now.instant, chunk, Waiter::Reader(Box::new(delivery))),
         }
     }
 
@@ -87,28 +93,40 @@ impl Contents {
     }
 
     /// With `relay`, we pull what we lack for the asker.
-    pub fn on_fetch(&mut self, turn: &mut Turn, from: ServerId, chunks: &[ChunkId], relay: bool) {
+    pub fn on_fetch(
+        &mut self,
+        turn: &mut Turn,
+        from: ServerId,
+        purpose: Purpose,
+        chunks: &[ChunkId],
+        relay: bool,
+    ) {
         let mut answers = Vec::new();
         for &chunk in chunks.iter().take(CHUNKS_A_FETCH) {
             match turn.place.context.disk.chunk(&chunk) {
-                None if relay && self.pulls.waiting() < WAITERS => {
-                    self.pulls.want(turn.now.instant, chunk, Waiter::Server(from));
+                None if relay && self.pulls(purpose).waiting() < WAITERS => {
+                    self.pulls(purpose).want(turn.now.instant, chunk, Waiter::Server(from));
                 }
                 bytes => answers.push((chunk, bytes)),
             }
         }
-        send_chunks(turn, from, Purpose::Read, answers);
+        send_chunks(turn, from, purpose, answers);
     }
 
-    pub fn on_chunk(&mut self, turn: &mut Turn, from: ServerId, chunk: ChunkId, bytes: Option<Blob>) {
-        let Some((bytes, waiters)) = self.pulls.receive(turn, from, chunk, bytes) else { return };
+    pub fn on_chunk(
+        &mut self,
+        turn: &mut Turn,
+        from: ServerId,
+        purpose: Purpose,
+        chunk: ChunkId,
+        bytes: Option<Blob>,
+    ) {
+        let Some((bytes, waiters)) = self.pulls(purpose).receive(turn, from, chunk, bytes) else { return };
         let slicer = Slicer::new(bytes.clone());
         for waiter in waiters {
             match waiter {
                 Waiter::Reader(delivery) => delivery.send(turn, &slicer),
-                Waiter::Server(to) => {
-                    send_chunks(turn, to, Purpose::Read, vec![(chunk, Some(bytes.clone()))])
-                }
+                Waiter::Server(to) => send_chunks(turn, to, purpose, vec![(chunk, Some(bytes.clone()))]),
             }
         }
         self.keep_hot(chunk, slicer);
@@ -119,17 +137,23 @@ impl Contents {
     }
 
     pub fn deadline(&self) -> Option<Instant> {
-        self.pulls.deadline()
+        self.reads.deadline().into_iter().chain(self.streams.deadline()).min()
     }
 
-    pub fn poll(&mut self, turn: &mut Turn, sources: impl FnOnce() -> Vec<ServerId>) {
-        for failure in self.pulls.poll(turn, sources) {
+    pub fn poll(&mut self, turn: &mut Turn, sources: impl Fn() -> Vec<ServerId>) {
+        for purpose in [Purpose::Read, Purpose::Stream] {
+            self.poll_pulls(turn, purpose, &sources);
+        }
+    }
+
+    fn poll_pulls(&mut self, turn: &mut Turn, purpose: Purpose, sources: impl FnOnce() -> Vec<ServerId>) {
+        for failure in self.pulls(purpose).poll(turn, sources) {
             for waiter in failure.waiters {
                 match waiter {
                     Waiter::Reader(delivery) => {
                         turn.decline(delivery.link, delivery.tag, Declined::NoContent)
                     }
-                    Waiter::Server(to) => send_chunks(turn, to, Purpose::Read, vec![(failure.chunk, None)]),
+                    Waiter::Server(to) => send_chunks(turn, to, purpose, vec![(failure.chunk, None)]),
                 }
             }
         }
