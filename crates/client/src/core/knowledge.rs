@@ -9,8 +9,8 @@ use keel_proof::{Certificate, Committee, Directory, Epoch, Hash, Invalid, Key, L
 use keel_proof::{Placement, ServerId, SiteId, Succession, Verified, Verifier, View};
 
 use super::content::PoorRelays;
-use super::lateness::Slack;
 use super::route::Route;
+use super::suspicion::Suspicion;
 use crate::{Error, Trouble};
 
 /// How long a server that lied is asked only when nobody else is left.
@@ -27,7 +27,7 @@ pub struct Knowledge {
     /// By ring, and by whether the reads are fresh: a server may be good for one kind and not the other.
     routes: BTreeMap<(RingId, bool), Route>,
     servers: Servers,
-    pub(crate) save_slack: Slack,
+    pub(crate) suspicion: Suspicion,
     pub(crate) poor_relays: PoorRelays,
 }
 
@@ -37,8 +37,6 @@ pub(crate) struct Ring {
     view: View,
     /// What the network alone makes a save wait under this view's leader.
     pub save_time: Duration,
-    /// Until then, every update goes to all members at once.
-    pub wary_until: Instant,
 }
 
 #[derive(Default)]
@@ -60,7 +58,7 @@ impl Knowledge {
             placements: BTreeMap::new(),
             routes: BTreeMap::new(),
             servers: Servers::default(),
-            save_slack: Slack::for_saves(),
+            suspicion: Suspicion::new(),
             poor_relays: PoorRelays::default(),
         };
         knowledge.amend(directory);
@@ -212,7 +210,7 @@ impl Knowledge {
 
 impl Ring {
     fn new(lineage: Lineage) -> Self {
-        Self { lineage, view: View(0), save_time: Duration::ZERO, wary_until: Instant::default() }
+        Self { lineage, view: View(0), save_time: Duration::ZERO }
     }
 
     pub fn committee(&self) -> &Arc<Committee> {

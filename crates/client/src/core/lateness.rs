@@ -28,6 +28,11 @@ impl Slack {
         (self.least + 2 * self.usual).min(self.most)
     }
 
+    /// With room for a delay that is known not to be a liar's doing, which the cap does not apply to.
+    pub fn allowing(&self, excused: Duration) -> Duration {
+        self.allowed().max(self.least + 2 * excused)
+    }
+
     pub fn observe(&mut self, excess: Duration) {
         let excess = excess.min(self.most);
         if excess > self.usual {

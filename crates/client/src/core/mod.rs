@@ -13,6 +13,7 @@ mod read;
 mod route;
 mod search;
 mod session;
+mod suspicion;
 mod tally;
 mod update;
 

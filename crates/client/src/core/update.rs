@@ -1,7 +1,4 @@
 //! An update: hand it to the leader, and to every member once it is late. Only a certificate ends it.
-//!
-//! A leader could hurry just the requests that other members have seen, and so are timing. So after
-//! one late update, all of this ring's updates go to every member at once for a while.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -18,7 +15,6 @@ use super::tally::{Tally, Vote};
 use super::{Done, Prepared, Session};
 use crate::{Certified, Error, Trouble};
 
-const WARINESS: Duration = Duration::from_secs(10);
 const FIRST_RESEND: Duration = Duration::from_secs(1);
 const LONGEST_RESEND: Duration = Duration::from_secs(3);
 const FIRST_BUSY_PAUSE: Duration = Duration::from_millis(50);
@@ -30,10 +26,12 @@ pub(crate) struct Update {
     /// The newest epoch known when the update began, and the one that it was last sent in.
     known: Epoch,
     sent_in: Option<Epoch>,
-    /// The only member that it was submitted to, until it has gone to all.
-    entrusted: Option<ServerId>,
-    /// When the network alone would bring the answer.
-    expected: Instant,
+    /// Who led when it began. It goes to nobody else until it is `shown` to all.
+    leader: ServerId,
+    began: Instant,
+    shown: Option<Instant>,
+    /// What the network alone would make it take.
+    network: Duration,
     late: Instant,
     resend: Instant,
     resends: u32,
@@ -48,17 +46,20 @@ pub(crate) struct Update {
 impl Update {
     pub fn new(turn: &mut Turn, session: Session, prepared: Prepared) -> Result<Self, Error> {
         let ring = turn.knowledge.ring_of(&prepared.request().key)?;
-        let expected = turn.now.instant + turn.knowledge.ring(ring).save_time;
+        let (now, faults) = (turn.now.instant, turn.knowledge.committee(ring).faults());
+        let network = turn.knowledge.ring(ring).save_time;
         Ok(Self {
             session,
             prepared,
             ring,
             known: turn.knowledge.committee(ring).epoch,
             sent_in: None,
-            entrusted: None,
-            expected,
-            late: expected + turn.knowledge.save_slack.allowed(),
-            resend: turn.now.instant,
+            leader: turn.knowledge.ring(ring).leader(),
+            began: now,
+            shown: None,
+            network,
+            late: now + network + turn.knowledge.suspicion.allowed(now, faults),
+            resend: now,
             resends: 0,
             busy: BTreeSet::new(),
             retry: None,
@@ -69,10 +70,9 @@ impl Update {
     }
 
     fn begin(&mut self, turn: &mut Turn) {
-        let now = turn.now.instant;
-        let ring = turn.knowledge.ring(self.ring);
-        let (leader, wary) = (ring.leader(), ring.wary_until > now);
-        if wary || !turn.knowledge.is_usable(now, leader) {
+        let (now, leader, faults) =
+            (turn.now.instant, self.leader, turn.knowledge.committee(self.ring).faults());
+        if turn.knowledge.suspicion.suspects(now, leader, faults) || !turn.knowledge.is_usable(now, leader) {
             return self.submit_to_all(turn);
         }
         self.submit(turn, leader);
@@ -81,7 +81,6 @@ impl Update {
             Some(neighbour) => self.watch(turn, neighbour, false),
             None => self.gather_votes(turn),
         }
-        self.entrusted = Some(leader);
         self.resend = self.late;
     }
 
@@ -92,9 +91,13 @@ impl Update {
         if self.neighbour(turn).is_none() {
             self.gather_votes(turn);
         }
-        self.entrusted = None;
+        self.shown.get_or_insert(turn.now.instant);
         self.resend = turn.back_off(FIRST_RESEND, self.resends, LONGEST_RESEND).max(self.late);
         self.resends += 1;
+    }
+
+    fn rests_on(&self, server: ServerId) -> bool {
+        self.shown.is_none() && self.leader == server
     }
 
     /// The member at our own site, which is the first that could hand us the certificate.
@@ -123,10 +126,6 @@ impl Update {
 
     fn asker(&self, turn: &Turn) -> Asker {
         Asker { tag: turn.tag, ring: self.ring, epoch: turn.knowledge.committee(self.ring).epoch }
-    }
-
-    fn be_wary(&self, turn: &mut Turn) {
-        turn.knowledge.ring(self.ring).wary_until = turn.now.instant + WARINESS;
     }
 
     fn judge(
@@ -190,10 +189,9 @@ impl Update {
     }
 
     fn finish(&self, turn: &mut Turn, outcome: Certified<Outcome>) -> Step {
-        if turn.now.instant > self.late {
-            self.be_wary(turn);
-        }
-        turn.knowledge.save_slack.observe(turn.now.instant.since(self.expected));
+        let excess = |since: Instant| turn.now.instant.since(since + self.network);
+        let (excess, since_shown) = (excess(self.began), excess(self.shown.unwrap_or(self.began)));
+        turn.knowledge.suspicion.answered(turn.now.instant, self.leader, excess, since_shown);
         self.session.saw(&outcome.certificate.head);
         Some(Ok(Done::Updated(outcome)))
     }
@@ -214,7 +212,7 @@ impl Update {
             self.busy.insert(from);
             self.retry =
                 self.retry.or_else(|| Some(turn.back_off(FIRST_BUSY_PAUSE, self.retries, LONGEST_RESEND)));
-        } else if self.entrusted == Some(from) {
+        } else if self.rests_on(from) {
             self.submit_to_all(turn);
         }
         None
@@ -233,7 +231,8 @@ impl Errand for Update {
         if self.sent_in.is_none() {
             self.begin(turn);
         } else if turn.now.instant >= self.resend {
-            self.be_wary(turn);
+            let excess = turn.now.instant.since(self.began + self.network);
+            turn.knowledge.suspicion.overdue(turn.now.instant, self.leader, excess);
             self.submit_to_all(turn);
         } else {
             busy.into_iter().for_each(|server| self.submit(turn, server));
@@ -249,7 +248,7 @@ impl Errand for Update {
     }
 
     fn lost(&mut self, turn: &mut Turn, server: ServerId) -> Step {
-        if self.entrusted == Some(server) {
+        if self.rests_on(server) {
             self.submit_to_all(turn);
         }
         None
