@@ -2,7 +2,7 @@
 
 use std::{fmt, io, time::Duration};
 
-use keel_proof::{Invalid, Refusal, RequestKey, ServerId, VersionNumber};
+use keel_proof::{Height, Invalid, Refusal, RequestKey, RingId, ServerId, VersionNumber};
 use keel_wire::reply::Declined;
 
 #[derive(Debug, thiserror::Error)]
@@ -20,6 +20,11 @@ pub enum Error {
     Unavailable(Account),
     #[error("every answer failed verification: {0}")]
     Unverified(Account),
+    #[error(
+        "ring {ring} was recovered from height {kept}, but you have seen height {seen}, so saved work was lost; \
+         tell the administrators, and remove the file `memory` from your profile to accept the loss"
+    )]
+    Rewound { ring: RingId, seen: Height, kept: Height },
     #[error("you may not read this project; ask an owner to share it with you")]
     Denied,
     #[error("refused: {0}")]
@@ -96,7 +101,7 @@ impl Error {
                 Class::Unavailable
             }
             Self::Denied | Self::Refused(Refusal::Denied | Refusal::Quota) => Class::Denied,
-            Self::Unverified(_) => Class::Unverified,
+            Self::Unverified(_) | Self::Rewound { .. } => Class::Unverified,
             Self::Io { .. } => Class::Local,
         }
     }

@@ -8,6 +8,7 @@ use keel_machine::Instant;
 use keel_proof::{Certificate, Committee, Directory, Epoch, Hash, Invalid, Key, Lineage, Query, RingId};
 use keel_proof::{Placement, ServerId, SiteId, Succession, Verified, Verifier, View};
 
+use super::Floor;
 use super::content::PoorRelays;
 use super::route::Route;
 use super::suspicion::Suspicion;
@@ -169,6 +170,17 @@ impl Knowledge {
             _ => {}
         }
         Ok(verified)
+    }
+
+    /// Fails if a recovery went on from below a head that this user has seen. The ring will reach that
+    /// height again, with other contents.
+    pub(crate) fn check_kept(&self, ring: RingId, floor: Floor) -> Result<(), Error> {
+        let ends = self.rings[&ring].lineage.since(floor.epoch).iter();
+        let recoveries = ends.filter(|end| matches!(end, Succession::Recovery(_)));
+        match recoveries.map(|recovery| recovery.last_head().height).min() {
+            Some(kept) if kept < floor.height => Err(Error::Rewound { ring, seen: floor.height, kept }),
+            _ => Ok(()),
+        }
     }
 
     pub(crate) fn lacks_a_member(&self, ring: RingId) -> bool {

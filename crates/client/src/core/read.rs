@@ -75,11 +75,10 @@ impl Read {
             Reply::Answer { answer, freshness, slice } => {
                 let (found, evidence) = self.verify(turn, from, &self.query, answer, freshness)?.split();
                 let bytes = self.bytes(&found, slice)?;
-                self.session.saw(&evidence.certificate.head);
-                Ok(match self.query {
+                Ok(self.witness(turn, &evidence).and_then(|()| match self.query {
                     Query::Outcome(request) => recalled(request, &found, evidence),
                     _ => Ok(Done::Read(evidence.with(Reading { found, bytes }))),
-                })
+                }))
             }
             Reply::Denied { answer, freshness } => {
                 let project = self.project().ok_or(Invalid::Malformed("an outcome cannot be denied"))?;
@@ -88,8 +87,7 @@ impl Read {
                 if denial.value != Found::Right(None) {
                     return Err(Invalid::Malformed("it denies a right that its proof shows").into());
                 }
-                self.session.saw(&denial.certificate.head);
-                Ok(Err(Error::Denied))
+                Ok(self.witness(turn, &denial).and(Err(Error::Denied)))
             }
             Reply::Declined(declined) => Err(turn.declined(self.ring, declined)),
             _ => Err(Invalid::Malformed("it is no reply to a read").into()),
@@ -124,6 +122,13 @@ impl Read {
         }
         let value = certificate.lookup(query, &answer.proof)?.into_inner();
         Ok(Certified { value, certificate, proof: answer.proof, age, server })
+    }
+
+    /// Raises the user's floor, unless the ring has lost what it stood on.
+    fn witness<T>(&self, turn: &Turn, answer: &Certified<T>) -> Result<(), Error> {
+        turn.knowledge.check_kept(self.ring, self.floor)?;
+        self.session.saw(&answer.certificate.head);
+        Ok(())
     }
 
     fn bytes(&self, found: &Found, slice: Option<Slice>) -> Result<Option<Blob>, Trouble> {
@@ -193,6 +198,9 @@ impl Errand for Read {
     }
 
     fn give_up(&mut self, turn: &mut Turn) -> Error {
+        if let Err(loss) = turn.knowledge.check_kept(self.ring, self.floor) {
+            return loss;
+        }
         let tried = self.search.tried(turn);
         let account = self.troubles.account(turn.knowledge, tried);
         match self.query {

@@ -248,3 +248,20 @@ fn a_recall_proves_never_only_between_expiry_and_pruning() {
         }
     }
 }
+
+#[test]
+fn a_recovery_that_dropped_what_the_user_saw_is_reported_every_time() {
+    let (mut ring, _, two, mut stage) = two_versions();
+    let mut unharmed = Stage::new(&ring, HOME, owner());
+    unharmed.read_from(&two, &ring, b"two");
+    let mut recovered = ring.fork();
+    stage.read_from(&ring.save("a", b"lost"), &ring, b"lost");
+    recovered.recover();
+    let later = (0..3).map(|_| recovered.certify(START, None)).last().unwrap();
+    for _ in 0..2 {
+        let (server, read) = stage.read(&ring, PLAIN);
+        stage.reply(server, honest(&later, &read, b"two"));
+        assert!(matches!(stage.result(), Some(Err(Error::Rewound { .. }))));
+    }
+    unharmed.read_from(&later, &ring, b"two");
+}

@@ -134,6 +134,17 @@ impl Ring {
         self.apply(&owner(), path, save_op(bytes))
     }
 
+    /// The administrators end the epoch at this ring's last head.
+    pub fn recover(&mut self) {
+        let (old, last) = (self.lineage.committee(), Box::new(self.last.head.clone()));
+        let next =
+            Committee { epoch: old.epoch.next(), recovered_from: Some(last.hash()), ..(**old).clone() };
+        let order = Order::new(old.cluster, Command::Recover { last, next: Box::new(next) });
+        let (charter, order) = (self.directory.founding.charter(), order.signed_by(&secret("admin", 0)));
+        let recovery = Succession::Recovery(Box::new(Mandate { charter, rotations: Vec::new(), order }));
+        self.lineage.extend(&Verifier::default(), &[recovery]).unwrap();
+    }
+
     /// Ends the epoch, and certifies the first head of the next.
     pub fn hand_over(&mut self) -> Moment {
         let op = Op::Rekey { epoch: Epoch(0), voting: secret("new voting", 10).public() };
