@@ -40,6 +40,9 @@ unshare -n sh -c 'ip link set lo up; sysctl -qw net.ipv4.conf.lo.disable_policy=
   target/release/examples/echo 100 0 32'
 ```
 
+Linux applies the same timeout to a peer that is alive but has not read for 4 s. So a paused or badly
+overloaded peer is dropped and dialled again too, and loses what was queued for it.
+
 ### Socket buffers
 
 On stock settings the first megabyte over a new 150 ms connection took 1.5 s, and a larger first receive

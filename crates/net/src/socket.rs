@@ -12,7 +12,7 @@ use tokio::net::{TcpListener, TcpSocket, TcpStream};
 /// A connection starts with a window of this size rather than growing one over many round trips.
 const BUFFER_BYTES: usize = 4 * 1024 * 1024;
 
-/// A peer that acknowledges nothing for this long is dialled afresh. Left alone, TCP would back off for
+/// A peer that takes in nothing for this long is dialled afresh. Left alone, TCP would back off for
 /// minutes, and stay silent long after a partition has healed.
 const UNANSWERED: Duration = Duration::from_secs(4);
 
