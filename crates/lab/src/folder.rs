@@ -13,7 +13,7 @@ const LOCK: &str = "lock";
 
 /// What a run leaves in its folder begins with one of these. Nothing else there is ever removed.
 const OWN: [&str; 9] =
-    [SETUP, "run.json", "history-", "preload.", "report.", "check.", "logs", "servers", "profiles"];
+    [SETUP, "run.json", "history-", "preload.", "report.", "check.", "logs", "servers", "profile"];
 
 /// One lab at a time holds a folder.
 pub struct RunFolder {
@@ -73,8 +73,8 @@ impl RunFolder {
         self.root.join("logs").join(format!("{server}.log"))
     }
 
-    pub fn profile(&self, user: &str) -> PathBuf {
-        self.root.join("profiles").join(user)
+    pub fn profile(&self) -> PathBuf {
+        self.root.join("profile")
     }
 
     pub fn undated_preload(&self) -> PathBuf {

@@ -14,5 +14,4 @@ mod clock;
 mod folder;
 mod load;
 mod plan;
-mod shell;
 mod wan;

@@ -1,10 +1,14 @@
 //! `keel-lab up`: the cluster, its delays and its faults, with a command of yours in place of the load.
 
+use std::env;
 use std::os::unix::process::ExitStatusExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::{ExitCode, ExitStatus};
 
 use anyhow::{Context, Result};
+use keel_client::{HOME_VARIABLE, Profile};
+use keel_proof::SiteId;
+use tokio::process::Command;
 
 use super::{ClusterArgs, until_signal};
 use crate::clock::{Clock, SECOND, unix_us};
@@ -13,7 +17,7 @@ use crate::folder::RunFolder;
 use crate::formats::run_info::RunInfo;
 use crate::load::preload;
 use crate::plan::Plan;
-use crate::shell;
+use crate::wan;
 
 /// Before and after 0 s, so that the faults which begin then are in force when the command starts.
 const LEAD_US: i64 = SECOND / 10;
@@ -63,8 +67,7 @@ async fn host(plan: &'static Plan, folder: &RunFolder, site: usize, words: &[Str
         plan.site_name(site)
     );
 
-    let mut command =
-        shell::command(plan, &folder.profile("user"), &plan.people.projects[0].owner, site, words)?;
+    let mut command = as_user(plan, &folder.profile(), site, words)?;
     let clock = Clock::starting_at(unix_us() + LEAD_US);
     let work = async {
         clock.reach(LEAD_US).await;
@@ -82,4 +85,18 @@ async fn host(plan: &'static Plan, folder: &RunFolder, site: usize, words: &[Str
     }
     cluster.stop().await?;
     Ok(status)
+}
+
+/// A `keel` that lies beside this program comes first on the command's path.
+fn as_user(plan: &Plan, profile: &Path, site: usize, words: &[String]) -> Result<Command> {
+    Profile::create(profile, &plan.directory.founding, &plan.people.projects[0].owner, SiteId(site as u16))?;
+    let beside = env::current_exe()?.parent().map(Path::to_owned);
+    let path = env::var_os("PATH").unwrap_or_default();
+    let path = env::join_paths(beside.into_iter().chain(env::split_paths(&path)))?;
+
+    let inside = wan::namespace(plan, site).map(|name| ["ip".into(), "netns".into(), "exec".into(), name]);
+    let mut words = inside.iter().flatten().chain(words);
+    let mut command = Command::new(words.next().context("no command was given")?);
+    command.args(words).env(HOME_VARIABLE, profile).env("PATH", path).kill_on_drop(true);
+    Ok(command)
 }

@@ -63,7 +63,7 @@ pub async fn run(
     }
     let sites = plan.people.projects.iter().map(|project| live_site(plan, project.home));
     let sites: Vec<usize> = sites.collect::<Result<_>>()?;
-    let remarks = recovery::ensure_quorums(plan, folder, sites[0]).await?;
+    let remarks = recovery::ensure_quorums(plan, sites[0]).await?;
 
     eprintln!("auditing {} versions", saved.len());
     let mut shares = BTreeMap::<(usize, usize), Vec<Saved>>::new();
