@@ -43,8 +43,10 @@ pub enum Event {
 pub enum Notice {
     /// A peer sent something that an honest one would not have.
     Misbehaved { peer: Peer, why: Invalid },
-    /// This member began to vote in a view.
+    /// This member began a view. It may not be fit to vote yet.
     View { ring: RingId, epoch: Epoch, view: View, leader: ServerId },
+    /// This member voted for the first time since it started.
+    FirstVote(RingId, Epoch),
     /// Something that does not happen in a healthy ring, by a fixed name.
     Rare(RingId, &'static str),
 }

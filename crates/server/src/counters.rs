@@ -47,8 +47,9 @@ impl Counters {
         match notice {
             Notice::View { ring, epoch, view, leader } => {
                 self.count("views");
-                tracing::info!(%ring, %epoch, %view, %leader, "voting");
+                tracing::info!(%ring, %epoch, %view, %leader, "began a view");
             }
+            Notice::FirstVote(ring, epoch) => tracing::info!(%ring, %epoch, "voting"),
             Notice::Misbehaved { peer: Peer::Server(server), why } if worth_logging("misbehaved") => {
                 tracing::warn!(%server, "sent something invalid: {why}");
             }

@@ -25,13 +25,18 @@ pub(super) struct Briefing {
 #[derive(Serialize, Deserialize)]
 pub(super) enum News {
     Listening,
-    /// It began to vote in a view. `at` is `None` before the start was fixed.
+    /// It began a view. `at` is `None` before the start was fixed.
     View {
         at: Option<i64>,
         ring: u64,
         epoch: u64,
         view: u64,
         leader: u32,
+    },
+    /// It voted for the first time since it started.
+    FirstVote {
+        at: i64,
+        ring: u64,
     },
     Sample(Sample),
 }

@@ -113,6 +113,11 @@ impl Insider {
                 let at = self.clock.get().map(Clock::now);
                 tell(&News::View { at, ring: ring.0, epoch: epoch.0, view: view.0, leader: leader.0 });
             }
+            Notice::FirstVote(ring, _) => {
+                if let Some(clock) = self.clock.get() {
+                    tell(&News::FirstVote { at: clock.now(), ring: ring.0 });
+                }
+            }
             _ => {}
         }
     }

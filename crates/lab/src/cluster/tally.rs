@@ -66,10 +66,12 @@ impl Tally {
                     let record = LeaderChange { at_us, ring, epoch, view, leader: self.name(leader) };
                     self.changes.push(Change { record, from: before, to: leader });
                 }
+            }
+            News::FirstVote { at, ring } => {
                 if let Some(back) = self.returns.iter_mut().rfind(|back| back.seat.id == from.id)
                     && back.absent.remove(&ring)
                 {
-                    back.last_joined = at_us;
+                    back.last_joined = at;
                 }
             }
         }

@@ -70,6 +70,8 @@ pub(crate) struct Seat {
     strays: Strays,
     catch_up: CatchUp,
     rejoin: Rejoin,
+    /// Since this process started.
+    has_voted: bool,
     /// The mandate that gives us a seat, until we have it.
     joining: Option<Mandate>,
     evidence: BTreeMap<ServerId, Verified<Evidence>>,
@@ -154,6 +156,7 @@ impl Seat {
             strays: Strays::default(),
             catch_up: CatchUp::default(),
             rejoin: Rejoin::new(step),
+            has_voted: false,
             joining: None,
             evidence: BTreeMap::new(),
         };

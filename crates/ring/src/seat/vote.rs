@@ -12,6 +12,7 @@
 use std::ops::Bound;
 use std::sync::Arc;
 
+use keel_machine::{Action, Notice};
 use keel_proof::limits::CLOCK_TOLERANCE;
 use keel_proof::{Ballot, Claim, Hash, Height, Phase, Position, Quorum, ServerId, Verified};
 use keel_wire::ring::{ToMember, Vote};
@@ -74,6 +75,9 @@ impl Seat {
 
     /// Sends out a vote of ours, now synced and signed.
     pub(super) fn cast(&mut self, step: &mut Step, vote: Vote) {
+        if !std::mem::replace(&mut self.has_voted, true) {
+            step.out.push(Action::Notice(Notice::FirstVote(self.ring(), self.term.committee.epoch)));
+        }
         self.broadcast(step, ToMember::Vote(vote.clone()));
         if vote.phase == Phase::Commit {
             self.show_vote_to_clients(step, &vote);

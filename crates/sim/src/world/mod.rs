@@ -191,6 +191,9 @@ impl Sim {
                 );
                 self.leaders.insert((ring, server), leader);
             }
+            Notice::FirstVote(ring, _) => {
+                self.say(Detail::Faults, format_args!("s{server} ring {ring}: votes"))
+            }
             Notice::Misbehaved { peer, why } => {
                 let accused = self.node(peer);
                 self.say(Detail::Faults, format_args!("s{server} accuses {accused}: {why}"));
