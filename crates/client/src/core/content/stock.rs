@@ -27,25 +27,17 @@ const MOVE_TIME: Duration = Duration::from_secs(5);
 pub(crate) struct Stock {
     canvass: Canvass,
     chunk: Chunk,
-    stage: Stage,
     holders: BTreeSet<ServerId>,
-}
-
-#[derive(PartialEq, Eq)]
-enum Stage {
-    Offered,
-    Put,
-    Spreading,
 }
 
 impl Stock {
     pub fn new(turn: &mut Turn, session: Session, key: &Key, chunk: Chunk) -> Result<Self, Error> {
         let canvass = Canvass::new(turn, session, key)?;
-        Ok(Self { canvass, chunk, stage: Stage::Offered, holders: BTreeSet::new() })
+        Ok(Self { canvass, chunk, holders: BTreeSet::new() })
     }
 
     fn offer(&self, turn: &mut Turn, to: ServerId) {
-        let source = self.canvass.way.source_of(to);
+        let source = None;
         self.canvass.send(turn, to, depot::Step::Offer { hashes: vec![self.chunk.hash], source });
     }
 
@@ -62,21 +54,12 @@ impl Stock {
         if committee.servers().filter(|server| self.holders.contains(server)).count() >= committee.quorum() {
             return Some(Ok(Done::Stocked));
         }
-        if from != self.canvass.way.entry {
-            return None;
-        }
-        if held && self.stage != Stage::Spreading {
-            self.stage = Stage::Spreading;
-            self.offer_to_the_rest(turn);
-        } else if self.stage == Stage::Offered {
-            self.stage = Stage::Put;
+        if !held {
             self.canvass.send(
                 turn,
                 from,
                 depot::Step::Put { bytes: self.chunk.bytes.clone(), relays: Vec::new() },
             );
-        } else {
-            return None;
         }
         self.canvass.wake = turn.now.instant + MOVE_TIME * self.canvass.rounds;
         None
@@ -94,11 +77,8 @@ impl Errand for Stock {
         }
         // Whoever says that they hold it has had the chance to pass it on.
         self.canvass.next_round(turn, |server| self.holders.contains(&server));
-        self.stage = Stage::Offered;
         self.offer(turn, self.canvass.way.entry);
-        if self.canvass.rounds > 1 {
-            self.offer_to_the_rest(turn);
-        }
+        self.offer_to_the_rest(turn);
         self.canvass.wake = turn.now.instant + OFFER_TIME;
         None
     }
