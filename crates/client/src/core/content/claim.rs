@@ -107,8 +107,11 @@ impl Errand for Claim {
         }
         self.canvass.next_round(turn, |_| false);
         let Canvass { committee, way, rounds, .. } = &self.canvass;
+        if *rounds == 1 {
+            self.put(turn, way.entry, &way.relays);
+        }
         for server in committee.servers().filter(|server| !self.receipts.contains_key(server)) {
-            if !self.holders.contains(&server) && !turn.knowledge.is_down(server) {
+            if *rounds > 1 && !self.holders.contains(&server) && !turn.knowledge.is_down(server) {
                 self.put(turn, server, &[]);
             }
             let source = way.source_of(server);

@@ -27,17 +27,25 @@ const MOVE_TIME: Duration = Duration::from_secs(5);
 pub(crate) struct Stock {
     canvass: Canvass,
     chunk: Chunk,
+    stage: Stage,
     holders: BTreeSet<ServerId>,
+}
+
+#[derive(PartialEq, Eq)]
+enum Stage {
+    Offered,
+    Put,
+    Spreading,
 }
 
 impl Stock {
     pub fn new(turn: &mut Turn, session: Session, key: &Key, chunk: Chunk) -> Result<Self, Error> {
         let canvass = Canvass::new(turn, session, key)?;
-        Ok(Self { canvass, chunk, holders: BTreeSet::new() })
+        Ok(Self { canvass, chunk, stage: Stage::Offered, holders: BTreeSet::new() })
     }
 
     fn offer(&self, turn: &mut Turn, to: ServerId) {
-        let source = None;
+        let source = self.canvass.way.source_of(to);
         self.canvass.send(turn, to, depot::Step::Offer { hashes: vec![self.chunk.hash], source });
     }
 
@@ -54,12 +62,21 @@ impl Stock {
         if committee.servers().filter(|server| self.holders.contains(server)).count() >= committee.quorum() {
             return Some(Ok(Done::Stocked));
         }
-        if !held {
+        if from != self.canvass.way.entry {
+            return None;
+        }
+        if held && self.stage != Stage::Spreading {
+            self.stage = Stage::Spreading;
+            self.offer_to_the_rest(turn);
+        } else if self.stage == Stage::Offered {
+            self.stage = Stage::Put;
             self.canvass.send(
                 turn,
                 from,
                 depot::Step::Put { bytes: self.chunk.bytes.clone(), relays: Vec::new() },
             );
+        } else {
+            return None;
         }
         self.canvass.wake = turn.now.instant + MOVE_TIME * self.canvass.rounds;
         None
@@ -77,8 +94,11 @@ impl Errand for Stock {
         }
         // Whoever says that they hold it has had the chance to pass it on.
         self.canvass.next_round(turn, |server| self.holders.contains(&server));
+        self.stage = Stage::Offered;
         self.offer(turn, self.canvass.way.entry);
-        self.offer_to_the_rest(turn);
+        if self.canvass.rounds > 1 {
+            self.offer_to_the_rest(turn);
+        }
         self.canvass.wake = turn.now.instant + OFFER_TIME;
         None
     }
