@@ -30,8 +30,14 @@ pub(crate) struct Mailboxes(Vec<(Part, Mailbox)>);
 pub(crate) struct Mailbox {
     queues: Mutex<Queues>,
     arrived: Condvar,
-    server_memory: Arc<Semaphore>,
-    client_memory: Arc<Semaphore>,
+    server_memory: Memory,
+    client_memory: Memory,
+}
+
+/// Content that waits for a slow disk must not stop the reading of a connection that also carries saves.
+struct Memory {
+    bulk: Arc<Semaphore>,
+    other: Arc<Semaphore>,
 }
 
 #[derive(Default)]
@@ -83,7 +89,9 @@ impl Mailboxes {
 
 impl Mailbox {
     fn new(queue_bytes: usize) -> Self {
-        let memory = || Arc::new(Semaphore::new(queue_bytes.clamp(2 * FRAME_BYTES, Semaphore::MAX_PERMITS)));
+        let pool =
+            |bytes: usize| Arc::new(Semaphore::new(bytes.clamp(2 * FRAME_BYTES, Semaphore::MAX_PERMITS)));
+        let memory = || Memory { bulk: pool(queue_bytes / 2), other: pool(queue_bytes) };
         let (queues, arrived) = Default::default();
         Self { queues, arrived, server_memory: memory(), client_memory: memory() }
     }
@@ -94,6 +102,7 @@ impl Mailbox {
             Peer::Server(_) => (&self.server_memory, Some(message.lane())),
             Peer::Client(_) => (&self.client_memory, None),
         };
+        let memory = if message.lane() == Lane::Bulk { &memory.bulk } else { &memory.other };
         let bytes = (wire_bytes + MESSAGE_OVERHEAD_BYTES) as u32;
         let share = Arc::clone(memory).acquire_many_owned(bytes).await.ok();
         if let Some(brake) = self.push((from, lane), Input::Message(from, message), share) {
@@ -183,7 +192,9 @@ mod tests {
     use std::task::{Context, Waker};
 
     use keel_machine::Ticket;
-    use keel_proof::{PublicKey, ServerId};
+    use keel_proof::content::ChunkId;
+    use keel_proof::{Blob, Hash, ProjectId, PublicKey, RingId, ServerId};
+    use keel_wire::depot::{ToDepot, Transfer};
     use keel_wire::ring::ToRing;
 
     use super::*;
@@ -219,6 +230,21 @@ mod tests {
         assert!(matches!(run[0], Input::Synced(_)));
         assert!(matches!(run[1], Input::Message(from, _) if from == member));
         assert!(matches!(run[3], Input::Message(from, _) if from == modest));
+    }
+
+    #[test]
+    fn content_that_waits_leaves_room_for_the_messages_that_steer_it() {
+        let mailbox = Mailbox::new(0);
+        let post = |message, wire_bytes| {
+            let chunk = ChunkId { project: ProjectId(0), hash: Hash::default() };
+            let message = Message::Depot(ToDepot::Member { ring: RingId(0), chunk, message });
+            let posting = pin!(mailbox.post(Peer::Server(ServerId(0)), message, wire_bytes));
+            posting.poll(&mut Context::from_waker(Waker::noop())).is_ready()
+        };
+        for _ in 0..100 {
+            post(Transfer::Here(Blob::default()), (1 << 20) - MESSAGE_OVERHEAD_BYTES);
+        }
+        assert!(post(Transfer::Lack, 0));
     }
 
     #[test]
