@@ -76,7 +76,15 @@ impl Scene<'_> {
 
     /// The members that are not in on it, nearest to the home first.
     pub fn victims(&self, ring: RingId) -> Vec<ServerId> {
+        self.others(ring).filter(|server| !self.colludes(*server)).collect()
+    }
+
+    pub fn accomplices(&self, ring: RingId) -> Vec<ServerId> {
+        self.others(ring).filter(|server| self.colludes(*server)).collect()
+    }
+
+    fn others(&self, ring: RingId) -> impl Iterator<Item = ServerId> {
         let members = self.insider.committee(ring).into_iter().flat_map(|committee| committee.servers());
-        members.filter(|server| !self.colludes(*server)).collect()
+        members.filter(|server| *server != self.insider.me())
     }
 }

@@ -97,8 +97,8 @@ impl Equivocate {
         let Some(twin) = self.extend_fork(scene.insider, ring, view, real) else { return false };
         self.backed.insert(ring, ballot.position);
         for (parcel, told) in [(real, Side::First), (&twin, Side::Second)] {
-            let others = scene.campaign.accomplices.iter().filter(|server| **server != scene.insider.me());
-            for member in others.copied().chain(side(scene, ring, told)).collect::<Vec<_>>() {
+            let others = scene.accomplices(ring);
+            for member in others.into_iter().chain(side(scene, ring, told)) {
                 scene.tell_member(member, ring, ToMember::Propose { view, parcel: parcel.clone() });
             }
             back(scene, ring, parcel.block.head.ballot(view), told);

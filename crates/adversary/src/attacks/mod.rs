@@ -19,7 +19,7 @@ use crate::scene::{Scene, Tactic};
 pub(crate) fn tactic(attack: Attack) -> Box<dyn Tactic> {
     match attack {
         Attack::Silent => Box::new(withhold::Silent),
-        Attack::Censor => Box::new(withhold::Censor),
+        Attack::Censor => Box::<withhold::Censor>::default(),
         Attack::Starve => Box::new(withhold::Starve),
         Attack::FalseBusy => Box::new(withhold::FalseBusy),
         Attack::SlowFeed { delay } => Box::new(withhold::SlowFeed::new(delay)),

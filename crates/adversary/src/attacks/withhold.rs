@@ -21,7 +21,11 @@ impl Tactic for Silent {
     }
 }
 
-pub(super) struct Censor;
+/// Its tenth is the one that holds the first user it sees, so it has a victim however few users there are.
+#[derive(Default)]
+pub(super) struct Censor {
+    tenth: Option<u16>,
+}
 
 impl Tactic for Censor {
     fn incoming(&mut self, scene: &mut Scene, _: Peer, message: Message) -> Option<Message> {
@@ -29,8 +33,9 @@ impl Tactic for Censor {
             Message::Tree(ToTree::Read(read)) => Some(read.pass.user),
             other => update_in(other).map(|(_, update)| update.entry.signed.request.author),
         };
-        let unwelcome = |PublicKey([a, b, ..])| u16::from_le_bytes([a, b]) % 10 == 0;
-        if user.is_some_and(unwelcome) { scene.swallow() } else { Some(message) }
+        let tenth = user.map(|PublicKey([a, b, ..])| u16::from_le_bytes([a, b]) % 10);
+        self.tenth = self.tenth.or(tenth);
+        if tenth.is_some() && tenth == self.tenth { scene.swallow() } else { Some(message) }
     }
 
     fn outgoing(&mut self, scene: &mut Scene, _: Peer, message: Message) -> Option<Message> {

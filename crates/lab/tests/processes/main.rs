@@ -90,6 +90,18 @@ fn faults_are_carried_out_and_break_no_promise() {
 }
 
 #[test]
+fn more_than_f_colluders_fork_a_ring_and_the_checker_names_the_operations() {
+    let hot_files =
+        "traffic = [{ op = 'save', per_s = 60, file_zipf = 2 }, { op = 'read', per_s = 200, file_zipf = 2 }]";
+    let fault = "fault = [{ at_s = 0, do = 'equivocate', target = { role = 'leader', count = 2 } }]";
+    let output = Bench::new(&format!("{hot_files}\n{fault}")).run("run").output().unwrap();
+    let verdict = String::from_utf8_lossy(&output.stdout);
+    let conflicts = verdict.split_once("no conflicting versions").unwrap().1.trim_start();
+    assert!(!output.status.success() && conflicts.starts_with("BROKEN"), "{verdict}");
+    assert!(conflicts.lines().nth(2).unwrap().contains(".jsonl:"), "{verdict}");
+}
+
+#[test]
 fn an_attack_that_never_acts_voids_the_run() {
     let fault = "fault = [{ at_s = 0, do = 'slow_leader', target = { role = 'secondary' } }]";
     let output = Bench::new(&format!("{SAVES_AND_READS}\n{fault}")).run("run").output().unwrap();

@@ -1,0 +1,109 @@
+//! Every attack, by a leader, its f-1 accomplices and a secondary, under a steady load.
+//!
+//! No promise may break, every call must be answered, and saves must stay within their bars. The time is
+//! simulated, so the figures are exact; `--nocapture` shows them.
+
+use std::time::Duration;
+
+use keel_adversary::{Attack, Tally};
+use keel_client::core::Recency;
+use keel_proof::{Condition, Key, RingId, ServerId, SiteId};
+use keel_sim::{Ask, Call, Detail, Shape, Sim};
+
+const RING: RingId = RingId(1);
+const STEP: Duration = Duration::from_millis(50);
+
+/// The time that the ring and the clients have to adapt. After it, a save's excess is held to the bar.
+const ONSET: Duration = Duration::from_secs(3);
+const EXCESS_BAR: Duration = Duration::from_millis(400);
+const WAIT_BAR: Duration = Duration::from_secs(2);
+
+/// Longer than a client stays wary for one late save.
+const LONG: Duration = Duration::from_secs(15);
+const SHORT: Duration = Duration::from_secs(6);
+
+fn slow_leader(delay_ms: u64) -> Attack {
+    Attack::SlowLeader { delay: Some(Duration::from_millis(delay_ms)) }
+}
+
+/// Gives the longest excess after the onset, and whether the leader was deposed.
+fn withstand(attack: Attack, faults: usize, time: Duration) -> (Duration, bool) {
+    let secondaries = vec![SiteId(0), SiteId(0), SiteId(1)];
+    let shape = Shape { projects: 3, secondaries, ..Shape::tolerating(faults) };
+    let mut sim = Sim::new(1, shape.clone(), Detail::Nothing);
+    sim.run_for(ONSET);
+    let leader = sim.leader(RING);
+    let gang: Vec<_> = (leader.0..).take(faults).chain([shape.sites() as u32]).map(ServerId).collect();
+    let (tallies, began, earlier) = (sim.attack(&gang, attack), sim.now(), sim.history.calls.len());
+
+    let mut deposed = false;
+    for turn in 0..time.div_duration_f64(STEP) as usize {
+        let user = turn % (shape.sites() + 1);
+        // A fifth of the work goes to a ring that has an honest leader.
+        let file = Key::new(sim.projects[if turn % 5 == 0 { 2 } else { 0 }], format!("file{}", turn % 7));
+        sim.ask(user, Ask::Save(file.clone(), turn.to_string().into_bytes().into(), Condition::Always));
+        let recency = if turn % 3 == 0 { Recency::Fresh } else { Recency::Within(Duration::from_secs(5)) };
+        sim.ask(user, Ask::read(file, recency));
+        sim.run_for(STEP);
+        deposed |= sim.leader(RING) != leader;
+    }
+    sim.run_until(WAIT_BAR, |sim| sim.history.calls.iter().all(|call| call.ended.is_some()));
+    assert_eq!(sim.check(), Ok(()));
+    assert!(tallies.iter().map(Tally::acted).sum::<u64>() > 0, "{attack:?} never acted");
+
+    let calls = &sim.history.calls[earlier..];
+    let longest = calls.iter().map(wait).max().unwrap();
+    let settled = calls.iter().filter(|call| call.began.at >= began + ONSET);
+    let excess = settled.filter_map(|call| excess(&sim, call)).max().unwrap();
+    let [longest_ms, excess_ms] = [longest, excess].map(|time| time.as_millis());
+    println!(
+        "{attack:?}, f = {faults}: longest wait {longest_ms} ms, excess {excess_ms} ms, deposed: {deposed}"
+    );
+    assert!(longest <= WAIT_BAR && excess <= EXCESS_BAR);
+    (excess, deposed)
+}
+
+fn wait(call: &Call) -> Duration {
+    let Some((ended, Ok(_))) = &call.ended else { panic!("{call:?} got no answer") };
+    ended.at - call.began.at
+}
+
+/// A save's wait, less what the network alone costs under the home leader.
+fn excess(sim: &Sim, call: &Call) -> Option<Duration> {
+    let Ask::Save(file, ..) = &call.ask else { return None };
+    let committee = &sim.directory.rings[&sim.directory.ring_of(file)?];
+    let site = SiteId((call.user % committee.members.len()) as u16);
+    let path = sim.directory.save_time(committee, committee.members[0].site, site, committee.quorum());
+    Some(wait(call).saturating_sub(path))
+}
+
+fn withstand_each(attacks: &[Attack]) {
+    for attack in attacks {
+        withstand(*attack, 1, SHORT);
+        withstand(*attack, 2, SHORT);
+    }
+}
+
+#[test]
+fn a_leader_that_searches_keeps_its_place_only_by_staying_within_the_bar() {
+    for faults in [1, 2] {
+        let (excess, deposed) = withstand(Attack::SlowLeader { delay: None }, faults, LONG);
+        assert!(!deposed && excess > Duration::from_millis(100), "the search is no real opponent");
+    }
+}
+
+#[test]
+fn no_fixed_delay_gets_past_the_bar() {
+    withstand_each(&[100, 150, 200, 2000].map(slow_leader));
+}
+
+#[test]
+fn withholding_costs_time_only() {
+    let slow_feed = Attack::SlowFeed { delay: Duration::from_secs(2) };
+    withstand_each(&[Attack::Silent, Attack::Censor, Attack::Starve, Attack::FalseBusy, slow_feed]);
+}
+
+#[test]
+fn deceit_costs_time_only() {
+    withstand_each(&[Attack::Lie, Attack::Equivocate, Attack::ReplayOld, Attack::Mutate]);
+}
