@@ -1,7 +1,8 @@
 //! Changing the view.
 //!
-//! - V1. A member enters a view that 2f+1 members have lately asked for, or that f+1 have entered.
-//!   Asking for a view counts for the lower ones too. Nobody moves on alone, so views never run away.
+//! - V1. A member leaves its view when 2f+1 members have lately asked to, and enters the highest that f+1
+//!   of them asked for. That lies between two honest wishes, so a liar cannot pick itself as leader. It also
+//!   enters a view that f+1 have entered. Nobody moves on alone, so views never run away.
 //! - V2. On entering, it stops voting in lower views, syncs that, and signs its lock.
 //! - V3. The leader shows 2f+1 such statements. The highest lock among them is the view's base.
 //! - V4. The leader counts a statement only once it holds the chain of its lock.
@@ -71,7 +72,8 @@ impl Seat {
         };
         let entered = |server| self.term.changes.entered(server);
         let asked = |server| self.watch.complaint(step.instant(), server).max(entered(server));
-        let view = backed_by(committee.quorum(), &asked).max(backed_by(committee.faults() + 1, &entered));
+        let leaving = backed_by(committee.quorum(), &asked) > self.term.view();
+        let view = backed_by(committee.faults() + 1, if leaving { &asked } else { &entered });
         if view > self.term.view() {
             self.enter_view(step, view);
             self.tick_view_change(step);
