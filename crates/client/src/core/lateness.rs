@@ -34,11 +34,21 @@ impl Slack {
     }
 
     pub fn observe(&mut self, excess: Duration) {
-        let excess = excess.min(self.most);
-        if excess > self.usual {
-            self.usual += (excess - self.usual) / 16;
-        } else {
-            self.usual -= (self.usual - excess) / 4;
-        }
+        self.usual = follow(self.usual, excess.min(self.most));
     }
+
+    /// For an answer whose sender may be delaying on purpose: it earns slack far more slowly.
+    pub fn observe_warily(&mut self, excess: Duration) {
+        self.observe(excess.min(follow(self.usual, excess.min(self.most))));
+    }
+
+    /// Whether a usual excess is clearly above both ours and this other one.
+    pub fn stands_out(&self, usual: Duration, other: Duration) -> bool {
+        usual > self.usual.max(other) + self.least / 2
+    }
+}
+
+/// The next usual excess.
+pub(crate) fn follow(usual: Duration, excess: Duration) -> Duration {
+    if excess > usual { usual + (excess - usual) / 16 } else { usual - (usual - excess) / 4 }
 }

@@ -4,6 +4,9 @@
 //! leader is suspect, its saves go to every member at once. That costs the ring several times the bytes,
 //! which an overloaded cluster can least afford. At most f leaders lie, so a delay that f+1 of them share
 //! is no lie: it is allowed for, and makes none of them suspect.
+//!
+//! A suspect that keeps every save just short of late would be cleared, and then sit on the next ones. So it
+//! stays suspect for as long as its usual delay stands out.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -11,9 +14,12 @@ use std::time::Duration;
 use keel_machine::Instant;
 use keel_proof::ServerId;
 
-use super::lateness::Slack;
+use super::lateness::{Slack, follow};
 
 const MOST_ALLOWED: Duration = Duration::from_secs(2);
+
+/// How long a suspect's habit is held against it when no save shows more of it.
+const HABIT_MEMORY: Duration = Duration::from_secs(10);
 
 pub(crate) struct Suspicion {
     pub slack: Slack,
@@ -23,6 +29,14 @@ pub(crate) struct Suspicion {
     excuses: Peaks,
     /// The same, soon forgotten, so that one bad moment does not give a slow leader room for long.
     fresh_excuses: Peaks,
+    habits: BTreeMap<ServerId, Habit>,
+}
+
+#[derive(Default)]
+struct Habit {
+    usual: Duration,
+    /// When it last answered as a suspect, and its usual delay stood out.
+    stood_out: Option<Instant>,
 }
 
 /// Each leader's worst figure in this period and the one before.
@@ -41,7 +55,13 @@ struct Peak {
 impl Suspicion {
     pub fn new() -> Self {
         let peaks = |seconds| Peaks { period: Duration::from_secs(seconds), leaders: BTreeMap::new() };
-        Self { slack: Slack::for_saves(), delays: peaks(5), excuses: peaks(5), fresh_excuses: peaks(1) }
+        Self {
+            slack: Slack::for_saves(),
+            delays: peaks(5),
+            excuses: peaks(5),
+            fresh_excuses: peaks(1),
+            habits: BTreeMap::new(),
+        }
     }
 
     /// How much longer than the network a save may take before it goes to every member.
@@ -51,7 +71,9 @@ impl Suspicion {
 
     pub fn suspects(&self, now: Instant, leader: ServerId, faults: usize) -> bool {
         let delay = self.delays.of(now, leader);
-        delay >= self.slack.allowed() && delay >= self.slack.allowing(self.excuses.shared(now, faults))
+        let stood_out = self.habits.get(&leader).and_then(|habit| habit.stood_out);
+        stood_out.is_some_and(|at| now.since(at) < HABIT_MEMORY)
+            || delay >= self.slack.allowed() && delay >= self.slack.allowing(self.excuses.shared(now, faults))
     }
 
     /// A save is still waiting.
@@ -59,12 +81,35 @@ impl Suspicion {
         self.delays.note(now, leader, excess);
     }
 
-    pub fn answered(&mut self, now: Instant, leader: ServerId, excess: Duration, since_shown: Duration) {
-        self.slack.observe(excess);
+    pub fn answered(
+        &mut self,
+        now: Instant,
+        leader: ServerId,
+        faults: usize,
+        excess: Duration,
+        since_shown: Duration,
+    ) {
+        let suspect = self.suspects(now, leader, faults);
+        if suspect {
+            self.slack.observe_warily(excess)
+        } else {
+            self.slack.observe(excess)
+        }
+        let shared = suspect.then(|| shared(self.habits.values().map(|habit| habit.usual), faults));
+        let habit = self.habits.entry(leader).or_default();
+        habit.usual = follow(habit.usual, excess.min(MOST_ALLOWED));
+        habit.stood_out = shared.filter(|shared| self.slack.stands_out(habit.usual, *shared)).map(|_| now);
         self.delays.note(now, leader, excess);
         self.excuses.note(now, leader, since_shown);
         self.fresh_excuses.note(now, leader, since_shown);
     }
+}
+
+/// The worst figure that f+1 leaders reached, and so an honest one did.
+fn shared(figures: impl Iterator<Item = Duration>, faults: usize) -> Duration {
+    let mut figures: Vec<_> = figures.collect();
+    figures.sort_unstable();
+    figures.into_iter().nth_back(faults).unwrap_or_default()
 }
 
 impl Peaks {
@@ -79,12 +124,9 @@ impl Peaks {
         self.leaders.get(&leader).map(|peak| peak.worst(self.period_at(now))).unwrap_or_default()
     }
 
-    /// The worst figure that f+1 leaders reached, and so an honest one did.
     fn shared(&self, now: Instant, faults: usize) -> Duration {
         let period = self.period_at(now);
-        let mut figures: Vec<_> = self.leaders.values().map(|peak| peak.worst(period)).collect();
-        figures.sort_unstable();
-        figures.into_iter().nth_back(faults).unwrap_or_default()
+        shared(self.leaders.values().map(|peak| peak.worst(period)), faults)
     }
 
     fn period_at(&self, now: Instant) -> u128 {
@@ -120,7 +162,8 @@ mod tests {
 
     fn after(slow_leaders: u32, since_shown: Duration) -> Suspicion {
         let mut suspicion = Suspicion::new();
-        (0..slow_leaders).for_each(|leader| suspicion.answered(at(0), ServerId(leader), SLOW, since_shown));
+        (0..slow_leaders)
+            .for_each(|leader| suspicion.answered(at(0), ServerId(leader), FAULTS, SLOW, since_shown));
         suspicion
     }
 

@@ -191,7 +191,8 @@ impl Update {
     fn finish(&self, turn: &mut Turn, outcome: Certified<Outcome>) -> Step {
         let excess = |since: Instant| turn.now.instant.since(since + self.network);
         let (excess, since_shown) = (excess(self.began), excess(self.shown.unwrap_or(self.began)));
-        turn.knowledge.suspicion.answered(turn.now.instant, self.leader, excess, since_shown);
+        let faults = turn.knowledge.committee(self.ring).faults();
+        turn.knowledge.suspicion.answered(turn.now.instant, self.leader, faults, excess, since_shown);
         // A floor in the new epoch would hide a loss from this user's reads.
         if turn.knowledge.check_kept(self.ring, self.session.floor(self.ring)).is_ok() {
             self.session.saw(&outcome.certificate.head);
