@@ -30,6 +30,7 @@ use tally::Tally;
 
 /// Dropping it kills the servers. It must stay on the main thread, with whose end they end too.
 pub struct Cluster {
+    plan: &'static Plan,
     processes: Vec<Process>,
     tally: Arc<Mutex<Tally>>,
     _namespaces: Option<Namespaces>,
@@ -43,12 +44,17 @@ impl Cluster {
         let tally = Arc::new(Mutex::new(Tally::new(plan)));
         let process = |seat| Process::new(plan, seat, folder, Arc::clone(&tally));
         let processes = plan.local_servers().map(process).collect();
-        Ok(Self { processes, tally, _namespaces: namespaces })
+        Ok(Self { plan, processes, tally, _namespaces: namespaces })
     }
 
     /// Gives each server a new folder. It is done once: a voting key in a second log would lie.
     pub fn found(&self) -> Result<()> {
-        self.processes.iter().try_for_each(Process::found)
+        self.processes.iter().try_for_each(|process| process.found(process.seat.voting(&self.plan.setup)))
+    }
+
+    /// Gives each server a new folder with no voting key, as on a machine that replaces a lost one.
+    pub fn replace(&self) -> Result<()> {
+        self.processes.iter().try_for_each(|process| process.found(None))
     }
 
     /// Returns when all are listening.

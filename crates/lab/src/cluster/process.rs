@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
-use keel_proof::Role;
+use keel_proof::{Role, SecretKey};
 use keel_server::{Config, Folder};
 use parking_lot::Mutex;
 use rustix::process::{Pid, Signal, kill_process};
@@ -51,7 +51,7 @@ impl Process {
         Self { seat, plan, folder, log, tally, start_unix_us: None, running: None }
     }
 
-    pub fn found(&self) -> Result<()> {
+    pub fn found(&self, voting: Option<SecretKey>) -> Result<()> {
         let (setup, seat) = (&self.plan.setup, self.seat);
         let mut config = Config {
             listen: Some(seat.listen_address(setup)),
@@ -62,7 +62,7 @@ impl Process {
         if let Some(bytes) = self.plan.cache_bytes.filter(|_| seat.role == Role::Secondary) {
             config.cache_bytes = bytes;
         }
-        self.folder.create(&seat.identity(setup), seat.voting(setup).as_ref())?;
+        self.folder.create(&seat.identity(setup), voting.as_ref())?;
         self.folder.join(&self.plan.directory.founding, &config)?;
         // So that the new folder itself outlives a power cut.
         Ok(self

@@ -59,11 +59,24 @@ pub struct Args {
     linger_s: u64,
 }
 
+/// How this machine comes to the run.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Entrance {
+    First,
+    /// It has been in this very run before, as when it comes back from a power cut.
+    OldFolders,
+    /// It takes the place of a machine of servers that was lost.
+    EmptyFolders,
+}
+
 pub fn command(args: &Args) -> Result<()> {
     let plan = Plan::of(args.setup()?)?;
-    let resumed = is_under_way(&args.out, &plan.setup);
-    let folder = if resumed { RunFolder::open } else { RunFolder::create }(&args.out, &plan.setup)?;
-    let outcome = until_signal(conduct(plan, &folder, resumed, Duration::from_secs(args.linger_s)));
+    let entrance = entrance(plan, &args.out)?;
+    let folder = match entrance {
+        Entrance::OldFolders => RunFolder::open(&args.out, &plan.setup)?,
+        Entrance::First | Entrance::EmptyFolders => RunFolder::create(&args.out, &plan.setup)?,
+    };
+    let outcome = until_signal(conduct(plan, &folder, entrance, Duration::from_secs(args.linger_s)));
     if args.remove_data {
         folder.remove_servers()?;
     }
@@ -99,37 +112,50 @@ impl Args {
     }
 }
 
-/// Whether this machine has been in this very run before, as when it comes back from a power cut.
-fn is_under_way(out: &Path, setup: &Setup) -> bool {
-    setup.start_unix_us.is_some() && RunFolder::setup(out).is_ok_and(|earlier| earlier == *setup)
+fn entrance(plan: &Plan, out: &Path) -> Result<Entrance> {
+    let Some(start) = plan.setup.start_unix_us else { return Ok(Entrance::First) };
+    if RunFolder::setup(out).is_ok_and(|earlier| earlier == plan.setup) && RunInfo::read(out)?.is_some() {
+        return Ok(Entrance::OldFolders);
+    }
+    let begun = unix_us() >= start;
+    ensure!(
+        !begun || plan.local_labs().next().is_none(),
+        "it is too late for --start-at: that time has passed"
+    );
+    Ok(if begun { Entrance::EmptyFolders } else { Entrance::First })
 }
 
 /// Gives the reasons why the run is void, as far as this machine knows.
 async fn conduct(
     plan: &'static Plan,
     folder: &RunFolder,
-    resumed: bool,
+    entrance: Entrance,
     linger: Duration,
 ) -> Result<Vec<String>> {
     let mut cluster = Cluster::of(plan, folder)?;
     let mut info = describe(plan);
-    if resumed {
-        saved::mend(folder.root())?;
-        info.remarks.push(format!("{} was started again on its old folders", info.machine));
-    } else {
-        prepare(plan, folder, &mut cluster).await?;
+    match entrance {
+        Entrance::First => prepare(plan, folder, &mut cluster).await?,
+        Entrance::OldFolders => {
+            saved::mend(folder.root())?;
+            info.remarks.push(format!("{} was started again on its old folders", info.machine));
+        }
+        Entrance::EmptyFolders => {
+            cluster.replace()?;
+            info.remarks.push(format!("{} joined the run under way, with empty disks", info.machine));
+        }
     }
     let load = Load::connect(plan, folder).await?;
     let clock =
         Clock::starting_at(plan.setup.start_unix_us.unwrap_or(unix_us() + LEAD_US + plan.warmup_us()));
     let late = clock.now() + plan.warmup_us();
-    if late > 0 && !resumed {
+    if late > 0 && entrance == Entrance::First {
         info.void.push(format!("{} was ready {:.1} s too late for --start-at", info.machine, seconds(late)));
     }
     info.start_unix_us = clock.start_unix_us;
     info.write(folder.root())?;
 
-    eprintln!("the measured run begins in {:.1} s", seconds(-clock.now()));
+    eprintln!("the run's clock stands at {:.1} s", seconds(clock.now()));
     let (findings, echoes, (), ()) = tokio::try_join!(
         load.play(clock),
         wan::echoes(plan, clock),
