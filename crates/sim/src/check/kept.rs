@@ -1,8 +1,9 @@
 //! From the moment that a user is told "saved", every byte is synced on 2f+1 members' disks. So f liars
 //! and a lost site leave at least one good copy.
 
-use keel_proof::content::{ChunkId, split};
-use keel_proof::{Op, Outcome, ServerId};
+use keel_machine::Disk;
+use keel_proof::content::{ChunkId, Content, Need, Walk, split};
+use keel_proof::{Op, Outcome, ProjectId, ServerId};
 
 use super::{Suspects, Verdict, require};
 use crate::history::{Ask, Call, History};
@@ -38,4 +39,25 @@ pub fn kept<'a>(
     require(lacking.len() <= faults, "saved content is on 2f+1 disks", || {
         format!("{lacking:?} lack some of {chunks:?}")
     })
+}
+
+/// A member vouches for content only once all of it is synced.
+pub fn receipt_is_earned(
+    server: ServerId,
+    disk: &SimulatedDisk,
+    project: ProjectId,
+    content: Content,
+) -> Verdict {
+    let synced =
+        |hash| Some(ChunkId { project, hash }).filter(|id| disk.holds(id)).and_then(|id| disk.chunk(&id));
+    let whole = Walk::distinct(content).is_ok_and(|mut walk| {
+        loop {
+            match walk.need() {
+                Some(Need::Index(hash)) if synced(hash).is_some_and(|index| walk.open(&index).is_ok()) => {}
+                Some(Need::Data(piece)) if synced(piece.hash).is_some() => {}
+                need => break need.is_none(),
+            }
+        }
+    });
+    require(whole, "a receipt is for synced content", || format!("s{server} vouched for {content:?}"))
 }

@@ -25,7 +25,7 @@ use std::fmt;
 
 use keel_proof::ServerId;
 
-pub use kept::{kept, saved_chunks};
+pub use kept::{kept, receipt_is_earned, saved_chunks};
 pub use witness::Witness;
 
 use crate::Node;

@@ -2,6 +2,7 @@
 //!
 //! - An honest member never signs two votes for one position, never votes in a view that it has left,
 //!   and never reports a lock below a commit vote of its own. Not across restarts either.
+//! - In one view it prepares along one chain, unless the ring has prepared another.
 //! - No two servers make different heads final at one height.
 //! - Whatever a user is told rests on commit votes that 2f+1 members really cast.
 
@@ -27,6 +28,8 @@ pub struct Witness {
     pub last_votes: BTreeMap<(ServerId, RingId), Duration>,
     pub last_fit: BTreeMap<(ServerId, RingId), Duration>,
     finals: BTreeMap<(RingId, Height), Head>,
+    /// Of every head that was proposed.
+    parents: BTreeMap<Hash, Hash>,
     /// The longest that any server has.
     lineages: BTreeMap<RingId, Lineage>,
 }
@@ -47,6 +50,7 @@ impl Witness {
             last_votes: BTreeMap::new(),
             last_fit: BTreeMap::new(),
             finals: BTreeMap::new(),
+            parents: BTreeMap::new(),
             lineages,
         }
     }
@@ -69,16 +73,51 @@ impl Witness {
             Message::Reply(_, Reply::Vote { view, head, .. }) => {
                 (head.ring, head.epoch, Claim::Vote(Phase::Commit, head.ballot(*view)))
             }
+            Message::Ring(ToRing::Member { message: ToMember::Propose { parcel, .. }, .. }) => {
+                self.parents.insert(parcel.block.head.hash(), parcel.block.head.parent);
+                return Ok(());
+            }
             Message::Ring(ToRing::Pulse(rings)) => {
                 self.last_fit.extend(rings.iter().filter(|it| it.fit).map(|it| ((server, it.ring), now)));
                 return Ok(());
             }
             _ => return Ok(()),
         };
-        let consistent = self.seats.entry((server, ring, epoch)).or_default().add(claim);
+        let on_one_chain =
+            !matches!(claim, Claim::Vote(Phase::Prepare, ballot) if self.strays(server, ring, epoch, ballot));
+        let consistent = self.seats.entry((server, ring, epoch)).or_default().add(claim) && on_one_chain;
         require(consistent || suspects.may_sign_anything(server), CONSISTENT, || {
             format!("at {now:.4?} s{server} signed {claim:?} in ring {ring}, epoch {epoch}")
         })
+    }
+
+    /// Whether a prepare vote descends neither from the member's last in the view, nor from a head at
+    /// least as high that enough members voted for to have been prepared.
+    fn strays(
+        &self,
+        server: ServerId,
+        ring: RingId,
+        epoch: Epoch,
+        Ballot { position, mut head }: Ballot,
+    ) -> bool {
+        let prepare = |height| (Phase::Prepare, Position { view: position.view, height });
+        let votes_of = |server| self.seats.get(&(server, ring, epoch)).map(|signed| &signed.votes);
+        let in_view = votes_of(server)
+            .and_then(|votes| votes.range(prepare(Height(0))..prepare(position.height)).next_back());
+        let Some(((_, last), _)) = in_view else { return false };
+        let Some(committee) = self.lineages.get(&ring).map(Lineage::committee) else { return false };
+        for height in (last.height.0..position.height.0).rev() {
+            // A head that was never seen proposed cannot be judged.
+            let Some(parent) = self.parents.get(&head) else { return false };
+            head = *parent;
+            let backs = |server: &ServerId| {
+                votes_of(*server).is_some_and(|it| it.get(&prepare(Height(height))) == Some(&head))
+            };
+            if backs(&server) || committee.servers().filter(backs).count() > committee.faults() {
+                return false;
+            }
+        }
+        true
     }
 
     pub fn finalized<'a>(

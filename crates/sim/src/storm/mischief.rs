@@ -1,6 +1,6 @@
 //! The faults of a storm.
 //!
-//! Any number of servers may be stopped, paused, cut off or given a wrong clock, and secondaries may do
+//! Any number of servers may be stopped, paused, slowed, cut off or given a wrong clock, and secondaries may do
 //! anything. At most f primaries lie or have a bad disk. A wiped one stops counting once it votes again
 //! and has its content back; any other counts for good.
 
@@ -38,6 +38,7 @@ enum Kind {
     Blackout,
     Pause,
     Clock,
+    SlowDisk,
     Redial,
     Wipe,
     RollBack,
@@ -46,21 +47,22 @@ enum Kind {
     Twins,
 }
 
-#[derive(Clone, Copy)]
 enum Undo {
     Weather,
     Reconnect,
     Start(ServerId),
     Resume(ServerId),
     Clock(ServerId),
+    SlowDisk(ServerId),
+    SplitTwins(Vec<Node>),
 }
 
 impl Mischief {
     pub fn new(sim: &Sim, mut dice: Dice) -> Self {
         use Kind::*;
         let all = [
-            Weather, Partition, Selective, Crash, Blackout, Pause, Clock, Redial, Wipe, RollBack, Damage,
-            Attack,
+            Weather, Partition, Selective, Crash, Blackout, Pause, Clock, SlowDisk, Redial, Wipe, RollBack,
+            Damage, Attack,
         ];
         let mut kinds = dice.some(45, all.into_iter().chain([Attack, RollBack, Selective]));
         kinds.push(if sim.shape.twins.is_empty() { dice.pick(&[Crash, Partition]) } else { Twins });
@@ -93,6 +95,7 @@ impl Mischief {
                 sim.set_clock(victim, self.dice.within(0..2 * most) as i64 - most as i64);
                 vec![Undo::Clock(victim)]
             }
+            Kind::SlowDisk => self.slow_disks(sim),
             Kind::Redial => {
                 sim.redial(self.dice.below(sim.auditor()));
                 Vec::new()
@@ -102,11 +105,7 @@ impl Mischief {
                 self.spoil_disk(sim, victim, kind).into_iter().collect()
             }
             Kind::Attack => self.attack(sim, victim),
-            Kind::Twins => {
-                let audience = self.dice.some(50, sim.nodes());
-                sim.split_twins(&audience);
-                self.partition_along(sim, &audience)
-            }
+            Kind::Twins => self.split_twins(sim),
         };
         self.done += 1;
         let undos: Vec<_> = undos.into_iter().map(|undo| (until + self.dice.millis(0..200), undo)).collect();
@@ -161,6 +160,12 @@ impl Mischief {
         Undo::Start(server)
     }
 
+    fn slow_disks(&mut self, sim: &mut Sim) -> Vec<Undo> {
+        let (lag, victims) = (self.dice.millis(20..600), self.dice.some(60, sim.shape.servers()));
+        victims.iter().for_each(|server| sim.slow_disk(*server, lag));
+        victims.into_iter().map(Undo::SlowDisk).collect()
+    }
+
     fn spoil_weather(&mut self, sim: &mut Sim) -> Vec<Undo> {
         sim.set_weather(Weather {
             loss_percent: self.dice.pick(&[0, 1, 5, 25]),
@@ -188,11 +193,21 @@ impl Mischief {
         vec![Undo::Reconnect]
     }
 
-    /// Half the time, keeps the twins' two audiences from comparing notes.
-    fn partition_along(&mut self, sim: &mut Sim, audience: &[Node]) -> Vec<Undo> {
-        if self.dice.percent(50) {
-            return Vec::new();
+    /// Then keeps their audiences from comparing notes, or stalls agreement and has them swap audiences.
+    fn split_twins(&mut self, sim: &mut Sim) -> Vec<Undo> {
+        let (audience, others) = sim.nodes().into_iter().partition::<Vec<_>, _>(|_| self.dice.percent(50));
+        sim.split_twins(&audience);
+        match self.dice.below(3) {
+            0 => Vec::new(),
+            1 => Self::partition_along(sim, &audience),
+            _ => {
+                self.undos.push((sim.now() + self.dice.millis(20..400), Undo::SplitTwins(others)));
+                self.lose_one_kind(sim)
+            }
         }
+    }
+
+    fn partition_along(sim: &mut Sim, audience: &[Node]) -> Vec<Undo> {
         let honest =
             sim.nodes().into_iter().filter(|node| !matches!(node, Node::Server(id) if sim.is_liar(*id)));
         let (side, others): (Vec<_>, Vec<_>) = honest.partition(|node| audience.contains(node));
@@ -278,10 +293,12 @@ impl Undo {
     fn apply(self, sim: &mut Sim) {
         match self {
             Self::Weather => sim.set_weather(Weather::default()),
+            Self::SplitTwins(audience) => sim.split_twins(&audience),
             Self::Reconnect => sim.reconnect(),
             Self::Start(server) => sim.start(server),
             Self::Resume(server) => sim.resume(server),
             Self::Clock(server) => sim.set_clock(server, 0),
+            Self::SlowDisk(server) => sim.slow_disk(server, Duration::ZERO),
         }
     }
 }

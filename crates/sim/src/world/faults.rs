@@ -81,6 +81,12 @@ impl Sim {
         self.change(server, |host| host.skew_ms = ahead_ms);
     }
 
+    /// Until the server is next started.
+    pub fn slow_disk(&mut self, server: ServerId, lag: Duration) {
+        self.tell_of(format_args!("s{server}'s syncs are up to {lag:?} late"));
+        self.change(server, |host| host.process.iter_mut().for_each(|process| process.disk_lag = lag));
+    }
+
     pub fn is_running(&self, server: ServerId) -> bool {
         self.hosts[server.0 as usize].process.is_some()
     }

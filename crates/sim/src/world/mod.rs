@@ -15,8 +15,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use keel_client::Error;
-use keel_machine::{Action, Event, Input, Instant, Link, Notice, Now, Part, Peer};
-use keel_proof::{Directory, ProjectId, RingId, ServerId, SiteId, Verifier};
+use keel_machine::{Action, Event, Input, Instant, Link, Notice, Now, Part, Peer, Snapshot};
+use keel_proof::{Block, Directory, Head, ProjectId, RingId, ServerId, SiteId, Verifier};
 use keel_wire::Message;
 
 pub use disk::Damage;
@@ -25,7 +25,7 @@ pub use faults::Backup;
 pub use network::{Node, Weather};
 pub use trace::Detail;
 
-use crate::check::{Suspects, Violation, Witness};
+use crate::check::{self, Suspects, Violation, Witness};
 use crate::history::{CallId, History, Told};
 use crate::shape::DAWN;
 use crate::{Dice, Shape};
@@ -162,20 +162,29 @@ impl Sim {
                 }
                 Effect::Outward(Action::Notice(notice)) => self.notice(server, notice),
                 Effect::Outward(Action::Tell(Part::Tree, Event::Certified { snapshot, blocks })) => {
-                    let head = &snapshot.certificate.head;
-                    self.trace.mix(head.root);
-                    let (ring, epoch, height, view) =
-                        (head.ring, head.epoch, head.height, snapshot.certificate.view);
-                    self.say(
-                        Detail::Calls,
-                        format_args!("s{server} ring {ring}: {height} is final (epoch {epoch}, view {view})"),
-                    );
-                    let heads = blocks.iter().map(|block| &block.head).chain([head]);
-                    self.violations.extend(self.witness.finalized(server, &snapshot.lineage, heads).err());
+                    self.finalized(server, &snapshot, &blocks)
+                }
+                Effect::Outward(Action::Tell(_, Event::Stored { project, content, .. }))
+                    if !self.suspects.damaged.contains(&server) =>
+                {
+                    let earned = check::receipt_is_earned(server, &self.hosts[host].disk, project, content);
+                    self.violations.extend(earned.err());
                 }
                 Effect::Outward(_) => {}
             }
         }
+    }
+
+    fn finalized(&mut self, server: ServerId, snapshot: &Snapshot, blocks: &[Arc<Block>]) {
+        let (head, view) = (&snapshot.certificate.head, snapshot.certificate.view);
+        let Head { ring, epoch, height, .. } = head;
+        self.trace.mix(head.root);
+        self.say(
+            Detail::Calls,
+            format_args!("s{server} ring {ring}: {height} is final (epoch {epoch}, view {view})"),
+        );
+        let heads = blocks.iter().map(|block| &block.head).chain([head]);
+        self.violations.extend(self.witness.finalized(server, &snapshot.lineage, heads).err());
     }
 
     fn notice(&mut self, server: ServerId, notice: Notice) {

@@ -38,6 +38,8 @@ pub enum Effect {
 }
 
 pub struct Process {
+    /// Each sync takes up to this much longer than the operator said.
+    pub disk_lag: Duration,
     context: Context,
     disk: SimulatedDisk,
     log: Log<MemoryFiles>,
@@ -91,6 +93,7 @@ impl Process {
             in_flight: None,
         };
         Self {
+            disk_lag: Duration::ZERO,
             threads: machines.into_iter().map(thread).collect(),
             context,
             disk,
@@ -196,7 +199,7 @@ impl Process {
             self.log.write().expect("memory does not fail");
         }
         let half = self.context.sync_time / 2;
-        out.push(Effect::Later(half + self.dice.up_to(half), Task::FinishCommit(*part)));
+        out.push(Effect::Later(half + self.dice.up_to(half + self.disk_lag), Task::FinishCommit(*part)));
     }
 
     fn finish_commit(&mut self, now: Now, at: usize, out: &mut Vec<Effect>) {
