@@ -10,7 +10,9 @@ for the lower ones too, and a member enters the highest view that 2f+1 have late
 entered. Every case is then only a choice of w: the next leader that is fit and not benched, or home's next view.
 Members need not agree on who is benched. If they differ, the ring moves to the lower choice.
 
-Nobody enters a view on their own timer, so a member that is cut off cannot run ahead and need to be fetched back.
+Nobody enters a view on their own timer, so a member that is cut off cannot run ahead. We thought that nobody would
+then need to be fetched back. The simulator showed that lost complaints alone can leave one member in a later view
+for good, so the others now skip to their leader's next view to collect it ([bugs-found.md](bugs-found.md)).
 
 **Complaints are not signed.** With signatures, a member that leaves could prove to the rest that they should
 too. Without them, liars can complain to one member only and draw it out of the view early. That takes f+1

@@ -39,7 +39,7 @@ impl Seat {
     }
 
     fn strays_now(&self, now: Instant) -> Vec<ServerId> {
-        let views = self.term.view().next()..self.leaders_next_view();
+        let views = self.term.view().next()..=self.leaders_next_view();
         let ahead = self.others().filter(|server| views.contains(&self.term.changes.entered(*server)));
         ahead
             .filter(|server| {

@@ -41,15 +41,17 @@ const CALM: Duration = Duration::from_secs(5);
 /// All failed leaders are forgotten once every block that we timed for this long was certified in good time.
 const BRISK: Duration = Duration::from_millis(750);
 
-/// The bound doubles at most this many times.
-const STRETCHES: u32 = 4;
+/// What is added to every timeout after f+1, f+2 and more failed leaders. It is added, and capped low,
+/// because the next f leaders may be liars who each use all of it.
+const STRETCHES: [Duration; 3] =
+    [Duration::from_millis(400), Duration::from_millis(1200), Duration::from_millis(2800)];
 
 pub(super) struct Watch {
     complaints: BTreeMap<ServerId, (View, Instant)>,
     /// No clock runs from before this.
     excused_until: Instant,
     last_certified: Instant,
-    failed_leaders: u32,
+    failed_leaders: usize,
     calm_since: Instant,
     /// One block at a time is timed, from our prepare vote, so the leader's own delays do not count.
     timed_block: Option<(Height, Instant)>,
@@ -171,7 +173,7 @@ impl Seat {
 
     fn forget_failures(&mut self, step: &Step) {
         let now = step.instant();
-        if now.since(self.watch.calm_since) > CALM * self.stretch() {
+        if now.since(self.watch.calm_since) > CALM + self.stretch() * 10 {
             self.watch.calm_since = now;
             self.watch.failed_leaders = self.watch.failed_leaders.saturating_sub(1);
         }
@@ -191,12 +193,13 @@ impl Seat {
 
     fn leader_has_failed(&mut self, step: &mut Step) -> bool {
         let now = step.instant();
-        let bound = (self.save_time(step) + SLACK) * self.stretch();
+        let usual = self.save_time(step) + SLACK;
+        let bound = usual + self.stretch();
         if self.watch.resigned || self.leader_is_silent(now) {
             return true;
         }
         if self.term.promise.tip.is_none() {
-            return self.watch.waited(now, Instant::default()) > bound * 2;
+            return self.watch.waited(now, Instant::default()) > bound + usual;
         }
         if self.watch.waited(now, self.watch.last_certified + HEARTBEAT) > bound {
             return true;
@@ -212,7 +215,7 @@ impl Seat {
 
     fn leader_is_silent(&self, now: Instant) -> bool {
         let last_fit = self.peers.last_fit(self.term.leader()).unwrap_or_default();
-        self.term.leader() != self.me && self.watch.waited(now, last_fit) > SILENCE * self.stretch()
+        self.term.leader() != self.me && self.watch.waited(now, last_fit) > SILENCE + self.stretch()
     }
 
     /// The oldest request that the leader is late with, and has no excuse for.
@@ -281,7 +284,7 @@ impl Seat {
             let absent =
                 self.watch.resigned || leader == self.me || self.peers.fit_for(now, leader).is_none();
             self.bench.depose(now, leader, absent);
-            let most = self.term.committee.faults() as u32 + STRETCHES;
+            let most = self.term.committee.faults() + STRETCHES.len();
             self.watch.failed_leaders = (self.watch.failed_leaders + 1).min(most);
         }
         self.watch.led |= leader == self.me;
@@ -291,8 +294,9 @@ impl Seat {
         self.watch.excused_until = now;
     }
 
-    fn stretch(&self) -> u32 {
-        1 << self.watch.failed_leaders.saturating_sub(self.term.committee.faults() as u32).min(STRETCHES)
+    fn stretch(&self) -> Duration {
+        let excess = self.watch.failed_leaders.saturating_sub(self.term.committee.faults());
+        STRETCHES.into_iter().take(excess).next_back().unwrap_or_default()
     }
 
     /// From our sending a request to our holding its certificate, if the f nearest members are silent.

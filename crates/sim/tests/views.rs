@@ -1,0 +1,83 @@
+//! Changes of view that storms once got stuck in. See `journal/bugs-found.md`.
+
+use std::time::Duration;
+
+use keel_proof::{Condition, Phase, RingId, ServerId};
+use keel_sim::{Ask, Detail, Node, Shape, Sim};
+use keel_wire::Message;
+use keel_wire::ring::{ToMember, ToRing};
+
+const RING: RingId = RingId(1);
+
+/// Loses those of the ring's messages for which this says so, given the receiver.
+fn lose(sim: &mut Sim, filter: impl Fn(ServerId, &ToMember) -> bool + 'static) {
+    sim.lose(move |_, to, message| match (to, message) {
+        (Node::Server(to), Message::Ring(ToRing::Member { ring: RING, message, .. })) => filter(to, message),
+        _ => false,
+    });
+}
+
+fn timed_save(sim: &mut Sim) -> Duration {
+    let began = sim.now();
+    assert!(sim.call(0, Ask::Save(sim.file("a"), vec![1].into(), Condition::Always)).outcome().is_some());
+    sim.now() - began
+}
+
+/// Many leaders fail in a row, through no fault of their own.
+fn stretched() -> Sim {
+    let mut sim = Sim::new(0, Shape::tolerating(1), Detail::Faults);
+    lose(&mut sim, |_, message| matches!(message, ToMember::Vote(vote) if vote.phase == Phase::Prepare));
+    sim.run_for(Duration::from_secs(30));
+    sim.reconnect();
+    sim
+}
+
+#[test]
+fn a_member_that_restarts_during_a_view_change_helps_to_give_it_up() {
+    let mut sim = Sim::new(0, Shape::tolerating(1), Detail::Faults);
+    sim.cut_power(ServerId(1));
+    lose(&mut sim, |to, message| to == ServerId(2) && matches!(message, ToMember::ViewChange { .. }));
+    assert!(sim.run_until(Duration::from_secs(5), |sim| sim.rare.get("deposed a leader") == Some(&3)));
+    sim.run_for(Duration::from_millis(10));
+    sim.kill(ServerId(0));
+    sim.start(ServerId(0));
+    timed_save(&mut sim);
+    assert_eq!(sim.check(), Ok(()));
+}
+
+#[test]
+fn a_member_that_is_alone_in_a_later_view_is_fetched_back() {
+    let (mut sim, stray) = (Sim::new(0, Shape::tolerating(1), Detail::Faults), ServerId(3));
+    let others_complaint =
+        move |to, message: &ToMember| to != stray && matches!(message, ToMember::Complain(_));
+    lose(&mut sim, move |to, message| {
+        others_complaint(to, message) || matches!(message, ToMember::Propose { .. })
+    });
+    assert!(sim.run_until(Duration::from_secs(5), |sim| sim.rare.contains_key("deposed a leader")));
+    sim.reconnect();
+    lose(&mut sim, others_complaint);
+    let strayed = sim.now() + Duration::from_millis(10);
+    sim.run_for(Duration::from_secs(6));
+    assert!(!sim.has_voted_since(stray, strayed));
+
+    let deposed = sim.rare["deposed a leader"];
+sim.reconnect();
+    assert!(sim.run_until(Duration::from_secs(5), |sim| sim.has_voted_since(stray, strayed)));
+    assert_eq!((sim.leader(RING), sim.rare["deposed a leader"]), (ServerId(1), deposed));
+    assert_eq!(sim.check(), Ok(()));
+}
+
+#[test]
+fn timeouts_shrink_as_soon_as_votes_flow() {
+    let mut sim = stretched();
+    (0..10).for_each(|_| _ = timed_save(&mut sim));
+    sim.cut_power(sim.leader(RING));
+    assert!(timed_save(&mut sim) < Duration::from_millis(1500));
+}
+
+#[test]
+fn even_the_longest_timeout_lets_saves_resume_within_five_seconds() {
+    let mut sim = stretched();
+    sim.cut_power(sim.leader(RING));
+    assert!(timed_save(&mut sim) < Duration::from_secs(5));
+}
