@@ -32,6 +32,10 @@ The waits there are mostly the machine's own, and show only that the second rule
 price is that a slow leader can hide in twice the delay that honest ones show. A client of f leaders or fewer
 keeps the first rule.
 
+On a calmer machine, `quiet.toml` with `slow-leader.toml` had a p99 excess of 88 to 181 ms in most 5 s windows of two
+runs. It was 634 and 670 ms in the window in which the attack began, and 495 and 560 ms in one later window of each.
+Those later spikes are not explained yet; the lapse of suspicion is one candidate.
+
 Considered and not built: showing the members only a sample of saves. The leader sees which ones were forwarded to
 it, and would hurry exactly those.
 
