@@ -1,18 +1,28 @@
 //! What operators do to a running cluster: look at it, move seats, and bring back rings.
 //!
-//! Every job starts from a [`Survey`], makes a plan that a person can read, and only then acts. Nothing
-//! is remembered between runs, so a job that was interrupted is resumed by running it again.
+//! Every job starts from a [`Survey`], makes a plan that a person can read, and only then acts. The servers
+//! remember how far it got, so a job that was interrupted is resumed by running it again.
+//!
+//! The jobs reach the cluster through a [`Line`], so the simulator runs the same code as `keel admin`.
 
+mod exhibit;
+mod line;
+mod moves;
 mod operator;
+mod plan;
 mod recover;
-mod replace;
+mod remote;
 mod survey;
 
 use keel_proof::RingId;
 
+pub use exhibit::Exhibit;
+pub use line::{Heard, Line, Question};
+pub use moves::{Progress, Stage};
 pub use operator::{Authority, Operator};
+pub use plan::Move;
 pub use recover::Recovery;
-pub use replace::Move;
+pub use remote::Remote;
 pub use survey::{RingSurvey, Seat, Survey};
 
 #[derive(Debug, thiserror::Error)]
@@ -21,8 +31,10 @@ pub enum Error {
     Signing(String),
     #[error("{server} refused the order: {why}")]
     Refused { server: String, why: String },
+    #[error("the catalog did not take it: {0}")]
+    Catalog(#[from] keel_client::Error),
     #[error(
-        "ring {ring} has no server to take the seat of {leaver}; add a primary at a site where the ring has no member"
+        "ring {ring} has no server to take the seat of {leaver}; add a primary at a site where the ring has no other member"
     )]
     NoJoiner { ring: RingId, leaver: String },
     #[error(
@@ -37,6 +49,10 @@ pub enum Error {
     NoSurvivor(RingId),
     #[error("ring {0}: a ring needs primaries at four sites, and fewer answer")]
     TooFewSites(RingId),
+    #[error("ring {0}: another job has changed its members meanwhile; run this command again")]
+    Overtaken(RingId),
+    #[error("ring {ring}: {server} has its seat, but no member gives it the content of {versions} versions")]
+    Lacking { ring: RingId, server: String, versions: u64 },
     #[error("ring {ring}: gave up waiting for {what}; it is safe to run this command again")]
     Stuck { ring: RingId, what: String },
 }

@@ -1,91 +1,67 @@
-//! An operator's line to the primaries, and their power to sign.
+//! An operator: a line to the cluster, and the means to give orders over it.
 
 use std::collections::BTreeMap;
-use std::sync::{Arc, Mutex};
-use std::time::Duration;
+use std::sync::Arc;
 
-use keel_net::{Dialled, Endpoint, LinkEvent};
-use keel_proof::{Command, Directory, Mandate, Order, SecretKey, ServerId, SiteId, Verifier};
+use keel_proof::catalog::in_runs;
+use keel_proof::{Command, Directory, Epoch, Mandate, Op, Order, RingId, SecretKey, ServerId, Verifier};
 use keel_wire::admin::{Instruction, Report};
-use keel_wire::reply::{Declined, Reply};
-use keel_wire::ring::ToRing;
-use keel_wire::{Lane, Message, Tag};
-use tokio::sync::mpsc;
+use keel_wire::reply::Reply;
 
-use crate::Error;
-
-/// Enough for a new connection and an answer from the farthest site.
-const PATIENCE: Duration = Duration::from_secs(2);
+use crate::{Error, Heard, Line, Question, RingSurvey};
 
 /// The administrators' signatures, however they are gathered.
-pub trait Authority: Send + Sync {
-    fn sign(&self, order: Order) -> Result<Order, Error>;
+pub trait Authority: Sync {
+    /// May wait for people. A job asks for as many orders at once as it can.
+    fn sign(&self, orders: Vec<Order>) -> Result<Vec<Order>, Error>;
 
-    /// The orders that published new administrators, oldest first.
-    fn rotations(&self) -> Vec<Order> {
+    /// The recoveries that it has signed before.
+    fn recoveries(&self) -> Vec<Order> {
         Vec::new()
     }
 }
 
-/// A threshold of the founding administrators' keys, all at hand.
+/// A threshold of the administrators' keys, all at hand.
 impl Authority for Vec<SecretKey> {
-    fn sign(&self, order: Order) -> Result<Order, Error> {
-        Ok(self.iter().fold(order, Order::signed_by))
+    fn sign(&self, orders: Vec<Order>) -> Result<Vec<Order>, Error> {
+        Ok(orders.into_iter().map(|order| self.iter().fold(order, Order::signed_by)).collect())
     }
 }
 
-/// A server's reply, or `None` if its link went down.
-type Heard = (ServerId, Option<Reply>);
-
-/// Who is waiting under each tag.
-#[derive(Default)]
-struct Calls {
-    last: u64,
-    open: BTreeMap<Tag, mpsc::UnboundedSender<Heard>>,
-}
-
-pub struct Operator {
+pub struct Operator<L> {
     pub(crate) directory: Arc<Directory>,
     pub(crate) verifier: Verifier,
-    endpoint: Endpoint,
-    links: Mutex<BTreeMap<ServerId, Dialled>>,
-    calls: Arc<Mutex<Calls>>,
+    pub(crate) line: L,
 }
 
-impl Operator {
-    /// Must be used within a tokio runtime.
-    pub fn new(directory: Arc<Directory>, site: SiteId) -> Self {
-        Self {
-            endpoint: Endpoint::client(directory.cluster, &keel_net::random_key(), site),
-            directory,
-            verifier: Verifier::default(),
-            links: Mutex::default(),
-            calls: Arc::default(),
-        }
+impl<L: Line> Operator<L> {
+    pub fn new(directory: Arc<Directory>, line: L) -> Self {
+        Self { directory, verifier: Verifier::default(), line }
     }
 
     pub fn directory(&self) -> &Directory {
         &self.directory
     }
 
-    pub fn name(&self, server: ServerId) -> String {
-        self.directory
-            .servers
-            .get(&server)
-            .map_or_else(|| format!("server {server}"), |server| server.name.clone())
-    }
-
     pub fn names(&self, servers: impl IntoIterator<Item = ServerId>) -> String {
-        servers.into_iter().map(|server| self.name(server)).collect::<Vec<_>>().join(", ")
+        servers.into_iter().map(|server| self.directory.server_name(server)).collect::<Vec<_>>().join(", ")
     }
 
-    pub(crate) fn mandate(&self, authority: &dyn Authority, command: Command) -> Result<Mandate, Error> {
-        let order = authority.sign(Order::new(self.directory.cluster, command))?;
+    pub(crate) fn mandates(
+        &self,
+        authority: &dyn Authority,
+        commands: impl IntoIterator<Item = Command>,
+    ) -> Result<Vec<Mandate>, Error> {
+        let orders: Vec<_> = commands.into_iter().map(|it| Order::new(self.directory.cluster, it)).collect();
+        let signed = if orders.is_empty() { orders } else { authority.sign(orders)? };
+        signed.into_iter().map(|order| self.mandate(order)).collect()
+    }
+
+    pub(crate) fn mandate(&self, order: Order) -> Result<Mandate, Error> {
+        let Directory { cluster, founding, rotations, .. } = &*self.directory;
         let mandate =
-            Mandate { charter: self.directory.founding.charter(), rotations: authority.rotations(), order };
-        self.verifier
-            .mandate(self.directory.cluster, &mandate)
-            .map_err(|why| Error::Signing(why.to_string()))?;
+            Mandate { charter: founding.charter(), rotations: rotations.values().cloned().collect(), order };
+        self.verifier.mandate(*cluster, &mandate).map_err(|why| Error::Signing(why.to_string()))?;
         Ok(mandate)
     }
 
@@ -95,65 +71,39 @@ impl Operator {
         servers: &[ServerId],
         instruction: &Instruction,
     ) -> Result<BTreeMap<ServerId, Report>, Error> {
-        let (reports, refusals) =
-            self.call(servers, |tag| ToRing::Obey(tag, Box::new(instruction.clone()))).await;
-        match refusals.into_iter().next() {
-            Some((server, why)) if reports.is_empty() => {
-                Err(Error::Refused { server: self.name(server), why: why.to_string() })
-            }
-            _ => Ok(reports),
-        }
-    }
-
-    /// Asks all at once, and leaves out those that do not answer.
-    pub(crate) async fn call(
-        &self,
-        servers: &[ServerId],
-        message: impl FnOnce(Tag) -> ToRing,
-    ) -> (BTreeMap<ServerId, Report>, BTreeMap<ServerId, Declined>) {
-        let (sender, mut heard) = mpsc::unbounded_channel();
-        let tag = {
-            let mut calls = self.calls.lock().expect("no holder panics");
-            calls.last += 1;
-            let tag = Tag(calls.last);
-            calls.open.insert(tag, sender);
-            tag
-        };
-        let message = Message::Ring(message(tag));
-        let mut waiting: Vec<_> =
-            servers.iter().copied().filter(|server| self.send(*server, &message)).collect();
-        let (mut reports, mut refusals) = (BTreeMap::new(), BTreeMap::new());
-        let deadline = tokio::time::Instant::now() + PATIENCE;
-        while !waiting.is_empty()
-            && let Ok(Some((server, reply))) = tokio::time::timeout_at(deadline, heard.recv()).await
-        {
-            waiting.retain(|other| *other != server);
-            match reply {
-                Some(Reply::Report(report)) if servers.contains(&server) => {
-                    _ = reports.insert(server, *report)
+        let (mut reports, mut refusal) = (BTreeMap::new(), None);
+        for (server, heard) in self.ask_each(servers, &Question::Obey(Box::new(instruction.clone()))).await {
+            match heard.reply {
+                Reply::Report(report) => _ = reports.insert(server, *report),
+                Reply::Declined(why) => {
+                    // The words are a stranger's, and will be shown on a terminal.
+                    let why = why.to_string().replace(char::is_control, "");
+                    refusal = Some(Error::Refused { server: self.directory.server_name(server), why });
                 }
-                Some(Reply::Declined(why)) => _ = refusals.insert(server, why),
                 _ => {}
             }
         }
-        self.calls.lock().expect("no holder panics").open.remove(&tag);
-        (reports, refusals)
+        refusal.filter(|_| reports.is_empty()).map_or(Ok(reports), Err)
     }
 
-    fn send(&self, to: ServerId, message: &Message) -> bool {
-        let Some(server) = self.directory.servers.get(&to) else { return false };
-        let calls = Arc::clone(&self.calls);
-        let on_event = move |event| {
-            let calls = calls.lock().expect("no holder panics");
-            match event {
-                LinkEvent::Message(Message::Reply(tag, reply)) => {
-                    _ = calls.open.get(&tag).map(|call| call.send((to, Some(reply))))
-                }
-                LinkEvent::Down(_) => calls.open.values().for_each(|call| _ = call.send((to, None))),
-                _ => {}
+    pub(crate) async fn ask_each(&self, servers: &[ServerId], question: &Question) -> Vec<(ServerId, Heard)> {
+        let replies = self.line.ask(servers.iter().map(|server| (*server, question.clone())).collect()).await;
+        servers.iter().zip(replies).filter_map(|(server, heard)| Some((*server, heard?))).collect()
+    }
+
+    /// ⚠ Tells the catalog of a ring's newest epoch, so that clients stop believing its old members.
+    pub async fn announce(&self, ring: &RingSurvey) -> Result<(), Error> {
+        let id = ring.committee().ring;
+        if id != RingId::CATALOG {
+            for successions in in_runs(ring.lineage.since(self.announced(id)).to_vec()) {
+                self.line.submit(Op::Announce { ring: id, successions }).await?;
             }
-        };
-        let mut links = self.links.lock().expect("no holder panics");
-        links.entry(to).or_insert_with(|| self.endpoint.link(server, Lane::Batches, on_event)).send(message)
+        }
+        Ok(())
+    }
+
+    /// As of when this operator read the catalog.
+    pub fn announced(&self, ring: RingId) -> Epoch {
+        self.directory.announcements.get(&ring).map_or(Epoch(0), |announced| announced.committee.epoch)
     }
 }

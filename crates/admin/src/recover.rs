@@ -5,17 +5,26 @@
 //!    which kept its head or a later one. So if one honest signer survives, nothing saved is lost.
 //! 3. Wait until the other survivors hold that head too, since the one that showed it may be a liar.
 //! 4. Only now sign that head, with the next members.
+//!
+//! ⚠ An epoch must have one successor, or clients would part ways for good. So a recovery that was signed
+//! before is used again, and one that goes on from a handover skips the epoch that the handover named.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
+use futures_util::future::join_all;
 use keel_proof::map::MemoryNodes;
-use keel_proof::{Command, Committee, Epoch, Head, Member, Quorum, ServerId, Verified, View};
+use keel_proof::{
+    Command, Committee, Epoch, Hash, Head, Mandate, Member, PublicKey, Quorum, RingId, ServerId,
+};
+use keel_proof::{Succession, Verified, View};
 use keel_rules::Rules;
 use keel_wire::admin::{Activity, Instruction};
 
-use crate::{Authority, Error, Operator, RingSurvey, Survey};
+use crate::moves::Goal;
+use crate::plan::Planner;
+use crate::{Authority, Error, Line, Operator, Progress, RingSurvey, Survey};
 
 const POLL: Duration = Duration::from_millis(200);
 
@@ -50,18 +59,25 @@ fn highest_kept<'a>(ring: &'a RingSurvey, among: &[ServerId]) -> Option<&'a Veri
     among.iter().filter_map(|server| ring.seats.get(server)?.kept.as_ref()).max_by_key(|kept| kept.position())
 }
 
-impl Operator {
+impl<L: Line> Operator<L> {
     /// Plans for every ring that has no quorum without the servers in `lost`. It changes nothing.
-    pub fn plan_recovery(&self, survey: &Survey, lost: &[ServerId]) -> Vec<Result<Recovery, Error>> {
-        survey
-            .rings
-            .values()
-            .filter(|ring| !ring.has_quorum(lost))
-            .map(|ring| self.plan_ring(survey, ring, lost))
-            .collect()
+    pub fn plan_recovery(
+        &self,
+        survey: &Survey,
+        lost: &[ServerId],
+    ) -> BTreeMap<RingId, Result<Recovery, Error>> {
+        let mut planner = Planner::new(&self.directory, survey, lost);
+        let stopped = survey.rings.iter().filter(|(_, ring)| !ring.has_quorum(lost));
+        stopped.map(|(id, ring)| (*id, self.plan_ring(&mut planner, survey, ring, lost))).collect()
     }
 
-    fn plan_ring(&self, survey: &Survey, found: &RingSurvey, lost: &[ServerId]) -> Result<Recovery, Error> {
+    fn plan_ring(
+        &self,
+        planner: &mut Planner,
+        survey: &Survey,
+        found: &RingSurvey,
+        lost: &[ServerId],
+    ) -> Result<Recovery, Error> {
         let old = found.committee();
         let (ring, survivors) = (old.ring, found.survivors(lost));
         let silent: Vec<_> = old
@@ -74,65 +90,93 @@ impl Operator {
         if survivors.is_empty() {
             return Err(Error::NoSurvivor(ring));
         }
-        let members =
-            old.members.iter().filter(|member| survivors.contains(&member.server)).copied().collect();
-        let mut next = Committee { members, ..old.successor(View(0)) };
-        let distance = |site| self.directory.delay(old.members[0].site, site);
-        while next.members.len() < old.members.len() {
-            let nearest = self
-                .candidates(survey, &next, lost)
-                .min_by_key(|server| (distance(server.site), old.member(server.id).is_err()));
-            let Some(member) = nearest.map(|server| survey.member(server)) else { break };
-            next.members.push(member);
-        }
+        old.servers()
+            .filter(|server| !survivors.contains(server))
+            .for_each(|gone| planner.unseat(ring, gone));
         // With too few sites left, the ring goes on with a smaller f.
-        next.members.truncate(3 * next.faults() + 1);
-        next.members.sort_by_key(|member: &Member| distance(member.site));
+        planner.grow(ring, old.members.len());
+        let members = planner.sitters(ring).into_iter().map(|it| it.voting_with(survey.voting[&it.server]));
+        let next = Committee { members: members.collect(), ..old.successor(View(0)) };
         next.check_shape().map_err(|_| Error::TooFewSites(ring))?;
         Ok(Recovery { found: found.clone(), survivors, next })
     }
 
-    /// Carries out a plan, and returns the head that the ring goes on from. Its new members may still be
-    /// copying: the ring saves again once 2f+1 of them have the data.
-    pub async fn recover(&self, authority: &dyn Authority, plan: &Recovery) -> Result<Head, Error> {
-        let Recovery { found, survivors, next } = plan;
-        let (ring, epoch) = (next.ring, found.committee().epoch);
-        let mandate = self.mandate(authority, Command::Fence { ring, epoch })?;
+    /// Runs until the rings save again and their new members hold all their content. One ring's failure does
+    /// not hold up the others. Gives the head that each goes on from.
+    pub async fn recover(
+        &self,
+        authority: &dyn Authority,
+        plans: &[Recovery],
+        progress: impl FnMut(&[Progress]),
+    ) -> Result<Vec<Result<Head, Error>>, Error> {
+        let fence =
+            |plan: &Recovery| Command::Fence { ring: plan.next.ring, epoch: plan.found.committee().epoch };
+        let fences = self.mandates(authority, plans.iter().map(fence))?;
+        let heads =
+            join_all(plans.iter().zip(fences).map(|(plan, fence)| self.choose_head(plan, fence))).await;
+
+        let mut signed: Vec<_> = authority.recoveries().into_iter().flat_map(|it| self.mandate(it)).collect();
+        let chosen = plans.iter().zip(&heads).filter(|(plan, _)| successions_for(plan, &signed).is_empty());
+        let commands: Vec<_> =
+            chosen.flat_map(|(plan, last)| last.iter().flat_map(|it| commands(plan, it))).collect();
+        signed.extend(self.mandates(authority, commands)?);
+
+        let begin = async |(plan, head): (&Recovery, Result<Head, Error>)| {
+            head?;
+            self.begin_epoch(plan, successions_for(plan, &signed)).await
+        };
+        let (mut results, mut goals) = (Vec::new(), Vec::new());
+        for begun in join_all(plans.iter().zip(heads).map(begin)).await {
+            results.push(begun.map(|(head, goal)| {
+                goals.push(goal);
+                head
+            }));
+        }
+        if !goals.is_empty() {
+            self.see_through(&goals, progress).await?;
+        }
+        Ok(results)
+    }
+
+    /// Steps 1 to 3.
+    async fn choose_head(&self, plan: &Recovery, mandate: Mandate) -> Result<Head, Error> {
+        let Recovery { found, survivors, .. } = plan;
+        let Committee { ring, epoch, .. } = *found.committee();
         let mut instruction = Instruction { ring, mandate, successions: found.successions(), prepared: None };
         let is_fenced =
             |now: &RingSurvey, server| now.is(server, Activity::Fenced) && now.committee().epoch == epoch;
         let fenced =
             self.insist(found, survivors, &instruction, survivors.len(), "to be fenced", is_fenced).await?;
 
-        let last = match highest_kept(&fenced, survivors) {
-            None => self.start_of_epoch(found),
-            Some(highest) => {
-                instruction.prepared = Some(Arc::clone(highest));
-                let holds = |now: &RingSurvey, server| {
-                    highest_kept(now, &[server]).is_some_and(|kept| kept.position() >= highest.position())
-                };
-                let needed = survivors.len().min(found.committee().faults() + 1);
-                self.insist(found, survivors, &instruction, needed, "to hold the highest head", holds)
-                    .await?;
-                highest.head.clone()
-            }
+        let Some(highest) = highest_kept(&fenced, survivors) else { return Ok(self.start_of_epoch(found)) };
+        instruction.prepared = Some(Arc::clone(highest));
+        let holds = |now: &RingSurvey, server| {
+            highest_kept(now, &[server]).is_some_and(|kept| kept.position() >= highest.position())
         };
+        let needed = survivors.len().min(found.committee().faults() + 1);
+        self.insist(found, survivors, &instruction, needed, "to hold the highest head", holds).await?;
+        Ok(highest.head.clone())
+    }
 
-        instruction.mandate = self.mandate(
-            authority,
-            Command::Recover {
-                last: Box::new(last.clone()),
-                next: Box::new(Committee { recovered_from: Some(last.hash()), ..next.clone() }),
-            },
-        )?;
-        instruction.prepared = None;
-        let mut told: Vec<_> = next.servers().collect();
-        told.extend(survivors.iter().filter(|server| next.member(**server).is_err()));
+    async fn begin_epoch(&self, plan: &Recovery, mut mandates: Vec<Mandate>) -> Result<(Head, Goal), Error> {
+        let Recovery { found, survivors, .. } = plan;
+        let mandate = mandates.pop().expect("it has been signed");
+        let Command::Recover { last, next } = mandate.order.command.clone() else {
+            unreachable!("it is a recovery")
+        };
+        let mut successions = found.successions();
+        successions.extend(mandates.into_iter().map(|skipped| Succession::Recovery(Box::new(skipped))));
+        let instruction = Instruction { ring: next.ring, mandate, successions, prepared: None };
+
+        let members: Vec<_> = next.servers().collect();
+        let mut told = members.clone();
+        told.extend(survivors.iter().filter(|server| !members.contains(server)));
         let follows = |now: &RingSurvey, server| {
-            next.member(server).is_ok() && now.seats.get(&server).is_some_and(|seat| seat.epoch > epoch)
+            members.contains(&server) && now.seats.get(&server).is_some_and(|seat| seat.epoch >= next.epoch)
         };
         self.insist(found, &told, &instruction, next.quorum(), "to enter the new epoch", follows).await?;
-        Ok(last)
+        let joiners = next.servers().filter(|server| !survivors.contains(server)).collect();
+        Ok((*last, Goal { ring: next.ring, members, joiners, bytes: found.bytes(), mandate: None }))
     }
 
     /// Repeats an instruction until `needed` of the servers report what `wanted` looks for.
@@ -145,21 +189,21 @@ impl Operator {
         what: &str,
         wanted: impl Fn(&RingSurvey, ServerId) -> bool,
     ) -> Result<RingSurvey, Error> {
-        let (started, mut reports) = (Instant::now(), BTreeMap::new());
+        let (started, mut reports) = (self.line.now(), BTreeMap::new());
         loop {
             reports.extend(self.instruct(servers, instruction).await?);
-            let now = RingSurvey::new(&self.verifier, found.lineage.clone(), &reports);
+            let now = self.weigh(found.lineage.clone(), &reports);
             let lagging: Vec<_> = servers.iter().copied().filter(|server| !wanted(&now, *server)).collect();
             if servers.len() - lagging.len() >= needed {
                 return Ok(now);
             }
-            if started.elapsed() > PATIENCE {
+            if self.line.now().since(started) > PATIENCE {
                 return Err(Error::Stuck {
                     ring: instruction.ring,
                     what: format!("{} {what}", self.names(lagging)),
                 });
             }
-            tokio::time::sleep(POLL).await;
+            self.line.pause(POLL).await;
         }
     }
 
@@ -176,4 +220,36 @@ impl Operator {
             },
         )
     }
+}
+
+/// The orders that take a ring from its fenced epoch to its next members.
+///
+/// If `last` is a handover, someone may hold its certificate, and so be in the next epoch already. That epoch
+/// then goes to members who do not exist, and a second order, which both sides can follow, ends it.
+fn commands(plan: &Recovery, last: &Head) -> Vec<Command> {
+    let mut epochs = vec![Committee { recovered_from: Some(last.hash()), ..plan.next.clone() }];
+    if last.handover.is_some() && last.epoch == plan.found.committee().epoch {
+        epochs.push(Committee { epoch: plan.next.epoch.next(), ..epochs[0].clone() });
+        epochs[0].members.iter_mut().zip(0..).for_each(|(member, nth)| *member = nobody(*member, nth));
+    }
+    epochs
+        .into_iter()
+        .map(|next| Command::Recover { last: Box::new(last.clone()), next: Box::new(next) })
+        .collect()
+}
+
+/// A member whose key no one has.
+fn nobody(member: Member, nth: u32) -> Member {
+    let key = PublicKey(Hash::of("keel/nobody/1", &nth).0);
+    Member { server: ServerId(u32::MAX - nth), identity: key, voting: key, ..member }
+}
+
+/// Those of these mandates that continue the plan's ring from its fenced epoch, in order.
+fn successions_for(plan: &Recovery, signed: &[Mandate]) -> Vec<Mandate> {
+    let beginning = |epoch: Epoch| {
+        signed.iter().find(|mandate| {
+            matches!(&mandate.order.command, Command::Recover { next, .. } if (next.ring, next.epoch) == (plan.next.ring, epoch))
+        })
+    };
+    [plan.next.epoch, plan.next.epoch.next()].into_iter().map_while(beginning).cloned().collect()
 }

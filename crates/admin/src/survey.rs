@@ -2,15 +2,16 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use keel_proof::{
-    Certificate, Committee, Epoch, Evidence, Lineage, PublicKey, Quorum, RingId, Role, ServerId, Succession,
-    Verified, Verifier, View,
+    Certificate, Committee, Epoch, Evidence, Lineage, Member, PublicKey, Quorum, RingId, ServerId,
 };
-use keel_wire::admin::{Activity, Report, SeatReport};
-use keel_wire::ring::ToRing;
+use keel_proof::{Succession, Verified, Verifier, View};
+use keel_wire::admin::{Activity, Holdings, Report, SeatReport, Stocktaking};
+use keel_wire::reply::Reply;
 
-use crate::Operator;
+use crate::{Line, Operator, Question};
 
 pub struct Survey {
     /// The primaries that answered, and the voting key that each says it has.
@@ -37,41 +38,61 @@ pub struct Seat {
     pub epoch: Epoch,
     pub view: View,
     pub activity: Activity,
+    pub stocktaking: Option<Stocktaking>,
 }
 
-impl Operator {
+impl<L: Line> Operator<L> {
     pub async fn survey(&self) -> Survey {
-        let primaries = self.directory.servers.values().filter(|server| server.role == Role::Primary);
-        let (reports, _) =
-            self.call(&primaries.map(|server| server.id).collect::<Vec<_>>(), ToRing::Survey).await;
-        let ring = |id: &RingId| {
-            Some((*id, RingSurvey::new(&self.verifier, self.directory.lineage(*id)?, &reports)))
-        };
+        let primaries: Vec<_> = self.directory.primaries().map(|server| server.id).collect();
+        let heard = self.ask_each(&primaries, &Question::Seats).await.into_iter();
+        let reports: BTreeMap<_, _> = heard
+            .filter_map(|(server, heard)| match heard.reply {
+                Reply::Report(report) => Some((server, *report)),
+                _ => None,
+            })
+            .collect();
+        let ring = |id: &RingId| Some((*id, self.weigh(self.directory.lineage(*id)?, &reports)));
         Survey {
             voting: reports.iter().map(|(server, report)| (*server, report.voting)).collect(),
             rings: self.directory.rings.keys().filter_map(ring).collect(),
         }
     }
-}
 
-impl RingSurvey {
+    /// What each of these servers says that it holds, and how long it took to say so.
+    pub async fn holdings(&self, servers: &[ServerId]) -> BTreeMap<ServerId, (Holdings, Duration)> {
+        let heard = self.ask_each(servers, &Question::Holdings).await.into_iter();
+        heard
+            .filter_map(|(server, heard)| match heard.reply {
+                Reply::Holdings(holdings) => Some((server, (holdings, heard.took))),
+                _ => None,
+            })
+            .collect()
+    }
+
     /// Whatever does not verify is passed over, as if it had not been said.
-    pub(crate) fn new(
-        verifier: &Verifier,
-        mut lineage: Lineage,
-        reports: &BTreeMap<ServerId, Report>,
-    ) -> Self {
-        let ring = lineage.committee().ring;
+    pub(crate) fn weigh(&self, known: Lineage, reports: &BTreeMap<ServerId, Report>) -> RingSurvey {
+        let (ring, verifier) = (known.committee().ring, &self.verifier);
         let said = || {
             reports.iter().filter_map(|(server, report)| {
                 Some((*server, report.voting, report.seats.iter().find(|seat| seat.ring == ring)?))
             })
         };
-        said().for_each(|(.., seat)| _ = lineage.extend(verifier, &seat.successions));
+        let shown = said().map(|(.., seat)| {
+            let mut lineage = known.clone();
+            _ = lineage.extend(verifier, &seat.successions);
+            lineage
+        });
+        // Stolen keys could make a longer chain, but not one that the catalog bears out.
+        let announced = self.directory.announcements.get(&ring).map(|it| &it.committee);
+        let borne_out = |lineage: &Lineage| {
+            announced.is_some_and(|it| lineage.committee_at(it.epoch).is_some_and(|at| **at == *it))
+        };
+        let best = shown.max_by_key(|lineage| (borne_out(lineage), lineage.committee().epoch));
+        let lineage = best.unwrap_or_else(|| known.clone());
         let evidence = said()
             .flat_map(|(.., seat)| &seat.evidence)
             .filter_map(|proof| verifier.evidence(&lineage, proof.clone()).ok());
-        Self {
+        RingSurvey {
             evidence: evidence.map(|proof| (proof.culprit, proof)).collect(),
             seats: said()
                 .map(|(server, voting, seat)| (server, Seat::new(verifier, &lineage, voting, seat)))
@@ -79,7 +100,9 @@ impl RingSurvey {
             lineage,
         }
     }
+}
 
+impl RingSurvey {
     pub fn committee(&self) -> &Committee {
         self.lineage.committee()
     }
@@ -93,13 +116,26 @@ impl RingSurvey {
         self.seats
             .values()
             .filter_map(|seat| seat.certificate.as_ref())
-            .max_by_key(|certificate| certificate.head.height)
+            .max_by_key(|certificate| (certificate.head.epoch, certificate.head.height))
+    }
+
+    /// Whether the newest epoch is proven to have begun.
+    pub fn has_certified(&self) -> bool {
+        self.certificate().is_some_and(|certificate| certificate.head.epoch == self.committee().epoch)
+    }
+
+    /// The sizes of its versions together, by the median of its members' word. 0 if none has counted yet.
+    pub fn bytes(&self) -> u64 {
+        let counted = self.committee().servers().filter_map(|server| self.seats.get(&server)?.stocktaking);
+        let mut sizes: Vec<_> = counted.map(|stocktaking| stocktaking.bytes).collect();
+        sizes.sort_unstable();
+        sizes.get(sizes.len() / 2).copied().unwrap_or(0)
     }
 
     /// The members that answered and still have the log that goes with their key, but for those in `lost`.
     pub fn survivors(&self, lost: &[ServerId]) -> Vec<ServerId> {
         let members = self.committee().members.iter().filter(|member| !lost.contains(&member.server));
-        let remembers = |member: &&keel_proof::Member| {
+        let remembers = |member: &&Member| {
             self.seats.get(&member.server).is_some_and(|seat| seat.voting == member.voting)
         };
         members.filter(remembers).map(|member| member.server).collect()
@@ -131,6 +167,7 @@ impl Seat {
             epoch: Epoch(report.successions.len() as u64),
             view: report.view,
             activity: report.activity,
+            stocktaking: report.stocktaking,
         }
     }
 }

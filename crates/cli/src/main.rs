@@ -23,6 +23,8 @@ struct Cli {
 enum Command {
     #[command(flatten)]
     User(commands::user::Command),
+    #[command(flatten)]
+    Operator(commands::admin::Command),
     Demo(commands::demo::Args),
     Serve(commands::serve::Args),
 }
@@ -31,6 +33,7 @@ fn main() -> ExitCode {
     let Cli { command, options } = Cli::parse();
     let result = match command {
         Command::User(command) => commands::user::run(&command, &options),
+        Command::Operator(command) => commands::admin::run(&command, &options),
         Command::Demo(args) => commands::demo::run(&args),
         Command::Serve(args) => commands::serve::run(&args),
     };

@@ -5,13 +5,15 @@
 
 use std::collections::BTreeMap;
 use std::fs::{self, DirBuilder, File};
-use std::io::{self, ErrorKind, Write};
+use std::io::{self, Write};
 use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
+use std::str::FromStr;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use keel_proof::{Directory, Epoch, Founding, Hash, RingId, SecretKey, SiteId, Succession, Verifier, encode};
+use keel_proof::{Committee, Directory, Document, Epoch, Founding, Hash, RingId, Roster, SecretKey, SiteId};
+use keel_proof::{Succession, Time, Unreadable, Verifier};
 
 use crate::core::Floor;
 use crate::handle::Records;
@@ -37,8 +39,15 @@ pub struct Profile {
 #[derive(Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 struct Memory {
     floors: BTreeMap<RingId, Floor>,
-    successions: BTreeMap<RingId, Vec<Succession>>,
+    /// With the epoch that they lead to.
+    successions: BTreeMap<RingId, (Epoch, Vec<Succession>)>,
     records: Records,
+    confirmation_due: Time,
+}
+
+impl Document for Memory {
+    const KIND: &'static str = "memory";
+    const FORMAT: u32 = 1;
 }
 
 impl Profile {
@@ -59,38 +68,60 @@ impl Profile {
         key: &SecretKey,
         site: SiteId,
     ) -> Result<Self, Error> {
+        Self::join(folder, &founding.clone().into(), key, site)
+    }
+
+    /// As [`Self::create`], for a cluster that may have changed since its founding.
+    pub fn join(
+        folder: impl AsRef<Path>,
+        roster: &Roster,
+        key: &SecretKey,
+        site: SiteId,
+    ) -> Result<Self, Error> {
         let folder = folder.as_ref();
         let write = || {
             DirBuilder::new().recursive(true).mode(0o700).create(folder)?;
             let _lock = lock(folder)?;
-            for (name, bytes) in
-                [(FOUNDING, encode(founding)), (KEY, format!("{}\n", Hash(key.seed())).into())]
-            {
-                match fs::read(folder.join(name)) {
-                    Ok(held) if held == bytes => {}
-                    Ok(_) => return Err(io::Error::other("it holds a profile of another user or cluster")),
-                    Err(error) if error.kind() == ErrorKind::NotFound => replace(folder, name, &bytes)?,
-                    Err(error) => return Err(error),
-                }
+            let held = |name| fs::exists(folder.join(name))?.then(|| fs::read(folder.join(name))).transpose();
+            let seed = seed_of(key);
+            let same_cluster =
+                |held: Vec<u8>| Roster::from_text(&held).is_ok_and(|it| it.founding == roster.founding);
+            if !held(KEY)?.is_none_or(|held| held == seed) || !held(FOUNDING)?.is_none_or(same_cluster) {
+                return Err(io::Error::other("it holds a profile of another user or cluster"));
             }
-            replace(folder, SITE, format!("{site}\n").as_bytes())
+            replace(folder, KEY, &seed)?;
+            replace(folder, SITE, format!("{site}\n").as_bytes())?;
+            replace(folder, FOUNDING, roster.to_text().as_bytes())
         };
         write().map_err(Error::io(format!("cannot write a profile in {}", folder.display())))?;
         Self::open(folder)
     }
 
+    /// The key of the profile in this folder, which is made now if there is none. The rest can follow later.
+    pub fn key_in(folder: &Path) -> Result<SecretKey, Error> {
+        let make = || {
+            DirBuilder::new().recursive(true).mode(0o700).create(folder)?;
+            let _lock = lock(folder)?;
+            if fs::exists(folder.join(KEY))? {
+                Ok(())
+            } else {
+                replace(folder, KEY, &seed_of(&keel_net::random_key()))
+            }
+        };
+        make().map_err(Error::io(format!("cannot write a key in {}", folder.display())))?;
+        read_key(folder)
+    }
+
     pub fn open(folder: impl AsRef<Path>) -> Result<Self, Error> {
         let folder = folder.as_ref().to_owned();
         if !folder.join(FOUNDING).exists() {
-            let advice = format!("set {HOME_VARIABLE} to one, or try `keel demo`");
+            let advice = format!("run `keel login`, set {HOME_VARIABLE} to one, or try `keel demo`");
             return Err(Error::io(format!("no profile in {}", folder.display()))(io::Error::other(advice)));
         }
-        let text = |bytes: &[u8]| String::from_utf8_lossy(bytes).trim().to_owned();
-        let directory = read(&folder, FOUNDING, |bytes| Directory::new(borsh::from_slice(bytes).ok()?).ok())?;
-        let key = read(&folder, KEY, |bytes| {
-            text(bytes).parse().ok().map(|Hash(seed)| SecretKey::from_seed(seed))
-        })?;
-        let site = read(&folder, SITE, |bytes| text(bytes).parse().ok().map(SiteId))?;
+        let directory =
+            document::<Roster>(&folder, FOUNDING)?.open().map_err(|_| damaged(&folder, FOUNDING))?;
+        let key = read_key(&folder)?;
+        let site = read(&folder, SITE, parse).map(SiteId)?;
         Ok(Self { folder, directory: Arc::new(directory), key, site })
     }
 
@@ -120,9 +151,10 @@ impl Profile {
         let memory = self.memory()?;
         let client = Client::new(Arc::clone(&self.directory), self.site, Verifier::default());
         client.learn(memory.records);
-        for (ring, successions) in &memory.successions {
-            let followed = client.driver().knowledge(|knowledge| knowledge.follow(*ring, successions));
-            followed.map_err(|_| damaged(&self.folder, MEMORY))?;
+        client.put_off_confirmation(memory.confirmation_due);
+        for (ring, (_, successions)) in &memory.successions {
+            // The catalog may since have shown that they were forged with stolen keys.
+            _ = client.follow(*ring, successions);
         }
         let user = client.user(self.key.clone());
         memory.floors.into_iter().for_each(|(ring, floor)| user.session().raise(ring, floor));
@@ -138,9 +170,11 @@ impl Profile {
         let mut memory = before.clone();
         memory.absorb(user);
         if memory != before {
-            let bytes = encode(&memory);
-            replace(&self.folder, MEMORY, &[&Hash::of_bytes(&bytes).0[..], &bytes].concat())
-                .map_err(failed())?;
+            replace(&self.folder, MEMORY, memory.to_text().as_bytes()).map_err(failed())?;
+        }
+        if memory.records != before.records {
+            let roster = user.client().directory().roster();
+            replace(&self.folder, FOUNDING, roster.to_text().as_bytes()).map_err(failed())?;
         }
         Ok(())
     }
@@ -150,10 +184,7 @@ impl Profile {
         if !self.folder.join(MEMORY).exists() {
             return Ok(Memory::default());
         }
-        read(&self.folder, MEMORY, |bytes| {
-            let (sum, bytes) = bytes.split_first_chunk()?;
-            borsh::from_slice(bytes).ok().filter(|_| Hash::of_bytes(bytes) == Hash(*sum))
-        })
+        document(&self.folder, MEMORY)
     }
 }
 
@@ -163,11 +194,12 @@ impl Memory {
             self.floors.entry(ring).or_default().raise(floor);
         }
         self.records.merge(user.client().records());
+        self.confirmation_due = user.client().confirmation_due();
         user.client().driver().knowledge(|knowledge| {
             for lineage in knowledge.lineages() {
-                let (ring, successions) = (lineage.committee().ring, lineage.since(Epoch(0)));
-                if successions.len() > self.successions.get(&ring).map_or(0, Vec::len) {
-                    self.successions.insert(ring, successions.to_vec());
+                let Committee { ring, epoch, .. } = **lineage.committee();
+                if epoch > self.successions.get(&ring).map_or(Epoch(0), |(known, _)| *known) {
+                    self.successions.insert(ring, (epoch, lineage.since(Epoch(0)).to_vec()));
                 }
             }
         });
@@ -178,6 +210,27 @@ fn read<T>(folder: &Path, name: &str, parse: impl FnOnce(&[u8]) -> Option<T>) ->
     let path = folder.join(name);
     let bytes = fs::read(&path).map_err(Error::io(format!("cannot read {}", path.display())))?;
     parse(&bytes).ok_or_else(|| damaged(folder, name))
+}
+
+fn seed_of(key: &SecretKey) -> Vec<u8> {
+    format!("{}\n", Hash(key.seed())).into()
+}
+
+fn read_key(folder: &Path) -> Result<SecretKey, Error> {
+    read(folder, KEY, parse).map(|Hash(seed)| SecretKey::from_seed(seed))
+}
+
+fn parse<T: FromStr>(bytes: &[u8]) -> Option<T> {
+    str::from_utf8(bytes).ok()?.trim().parse().ok()
+}
+
+fn document<T: Document>(folder: &Path, name: &str) -> Result<T, Error> {
+    read(folder, name, |bytes| Some(T::from_text(bytes)))?.map_err(|why| match why {
+        Unreadable::Format { .. } => {
+            Error::io(format!("cannot read {}", folder.join(name).display()))(io::Error::other(why))
+        }
+        _ => damaged(folder, name),
+    })
 }
 
 fn damaged(folder: &Path, name: &str) -> Error {

@@ -10,11 +10,12 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use keel_machine::{Action, Instant, Notice, Snapshot, Write};
+use keel_machine::{Action, Event, Instant, Notice, Part, Snapshot, Write};
 use keel_proof::content::ChunkId;
 use keel_proof::limits::INLINE_BYTES;
 use keel_proof::state::Bookmark;
 use keel_proof::{Hash, RingId, Time};
+use keel_wire::admin::Stocktaking;
 
 use crate::gather::{Failure, Gathering, Progress, Shift, Terms};
 use crate::yard::Yard;
@@ -43,8 +44,8 @@ struct Pass {
     bookmark: Option<Bookmark>,
     gatherings: VecDeque<Gathering>,
     needed: Needed,
-    /// Whether every chunk that a version needs was found. Otherwise `needed` may be short.
-    whole: bool,
+    /// If anything is lacking, `needed` may be short.
+    found: Stocktaking,
     swept_to: Option<ChunkId>,
 }
 
@@ -61,15 +62,17 @@ impl Census {
     }
 
     /// For a ring with versions that we were never told of: a pass under way may have gone past them.
-    pub fn start_over(&mut self, now: Instant, ring: RingId) {
+    pub fn start_over(&mut self, now: Instant, ring: RingId, out: &mut Vec<Action>) {
+        out.push(Action::Tell(Part::Ring, Event::Counted(ring, None)));
         self.pass.take_if(|pass| pass.ring == ring);
         self.schedule(ring, now + SOON);
     }
 
     /// For a ring in which some content could not be had, nor so leased.
-    pub fn retry(&mut self, now: Instant, ring: RingId) {
+    pub fn retry(&mut self, now: Instant, ring: RingId, out: &mut Vec<Action>) {
+        out.push(Action::Tell(Part::Ring, Event::Counted(ring, None)));
         if let Some(pass) = self.pass.as_mut().filter(|pass| pass.ring == ring) {
-            pass.whole = false;
+            pass.found.lacking += 1;
         }
         self.schedule(ring, now + AFTER_FAILURE.min(self.rest));
     }
@@ -81,12 +84,14 @@ impl Census {
         self.next_tick = now + TICK;
         let Some(mut pass) = self.pass.take().or_else(|| self.begin(yard)) else { return };
         let Some(snapshot) = yard.seats.get(pass.ring).cloned() else { return };
-        if pass.count(now, &snapshot, yard, out) || (pass.whole && pass.sweep(&snapshot, yard, out)) {
+        let (counting, whole) = (pass.count(now, &snapshot, yard, out), pass.found.lacking == 0);
+        if !counting && pass.swept_to.is_none() {
+            out.push(Action::Tell(Part::Ring, Event::Counted(pass.ring, Some(pass.found))));
+        }
+        if counting || (whole && pass.sweep(&snapshot, yard, out)) {
             self.pass = Some(pass);
-        } else if pass.whole {
-            self.schedule(pass.ring, now + self.rest);
         } else {
-            self.retry(now, pass.ring);
+            self.schedule(pass.ring, now + if whole { self.rest } else { AFTER_FAILURE.min(self.rest) });
         }
     }
 
@@ -111,7 +116,7 @@ impl Census {
             bookmark: Some(Bookmark::default()),
             gatherings: VecDeque::new(),
             needed: Needed { salt: self.salt, pages: BTreeMap::new() },
-            whole: true,
+            found: Stocktaking::default(),
             swept_to: None,
         })
     }
@@ -123,10 +128,12 @@ impl Pass {
         if self.gatherings.is_empty() {
             let Some(bookmark) = self.bookmark.take() else { return false };
             let Ok((contents, next)) = snapshot.state.contents(&bookmark, STEPS / 2) else {
-                self.whole = false;
+                self.found.lacking += 1;
                 return false;
             };
             self.bookmark = next;
+            let sizes = contents.iter().map(|(_, content)| content.size);
+            self.found.bytes = sizes.fold(self.found.bytes, u64::saturating_add);
             let gather =
                 |(project, content)| Gathering::new(self.ring, project, content, Terms::default()).ok();
             self.gatherings.extend(contents.into_iter().filter_map(gather));
@@ -135,7 +142,7 @@ impl Pass {
         self.gatherings.retain_mut(|gathering| match gathering.advance(now, &mut shift, yard, out) {
             Ok(progress) => progress != Progress::Complete,
             Err(failure) => {
-                self.whole &= matches!(failure, Failure::Malformed(_));
+                self.found.lacking += u64::from(!matches!(failure, Failure::Malformed(_)));
                 false
             }
         });

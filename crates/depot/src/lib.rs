@@ -9,11 +9,13 @@
 //! 3. A member that has every chunk (`gather`) leases and syncs them, and the ring part signs a receipt.
 //!
 //! In the background, a member fetches what was certified without it (`fill`), compares its chunks with
-//! the versions that need them (`census`), and reads them back (`scrub`).
+//! the versions that need them (`census`), reads them back (`scrub`), and deletes those of a ring that it
+//! has left (`clearance`).
 
 #![warn(clippy::disallowed_methods, clippy::iter_over_hash_type)]
 
 mod census;
+mod clearance;
 mod fetch;
 mod fill;
 mod gather;
@@ -31,6 +33,7 @@ use keel_wire::Message;
 use keel_wire::depot::ToDepot;
 
 use census::Census;
+use clearance::Clearance;
 use fill::Fill;
 use intake::Intake;
 use scrub::Scrub;
@@ -42,6 +45,7 @@ pub struct Depot {
     fill: Fill,
     census: Census,
     scrub: Scrub,
+    clearance: Clearance,
 }
 
 /// How long things last. The simulator shortens them.
@@ -71,23 +75,30 @@ impl Depot {
             fill: Fill::default(),
             census: Census::new(Hash::of("keel/census/1", &context.entropy), periods.rest),
             scrub: Scrub::new(now.instant, periods.rest),
+            clearance: Clearance::default(),
             yard: Yard::new(context, periods.lease),
         }
     }
 
-    fn on_event(&mut self, now: Instant, event: Event) {
+    fn on_event(&mut self, now: Instant, event: Event, out: &mut Vec<Action>) {
         match event {
             Event::Certified { snapshot, blocks } => {
                 let ring = snapshot.certificate.head.ring;
                 let queued = self.fill.queue(&snapshot, &blocks);
                 let unbroken = self.yard.seats.advance(snapshot, &blocks);
                 if !(queued && unbroken) {
-                    self.census.start_over(now, ring);
+                    self.clearance.cancel(ring);
+                    self.census.start_over(now, ring, out);
                 }
             }
             Event::Lacking(ring, chunk) => self.yard.mend(now, ring, chunk),
             Event::Directory(directory) => self.yard.seats.directory = directory,
-            Event::Behind { .. } | Event::Copied(_) | Event::Stored { .. } => {}
+            Event::Behind { lineage, .. } => self.clearance.cancel(lineage.committee().ring),
+            Event::Left(lineage) => {
+                self.yard.seats.leave(lineage.committee().ring);
+                self.clearance.begin(lineage.committee());
+            }
+            Event::Copied(_) | Event::Stored { .. } | Event::Counted(..) | Event::Stop => {}
         }
     }
 }
@@ -102,7 +113,7 @@ impl Machine for Depot {
             Input::Message(Peer::Server(from), Message::Depot(ToDepot::Member { ring, chunk, message })) => {
                 self.yard.on_transfer(now, from, ring, chunk, message, out);
             }
-            Input::Event(event) => self.on_event(now, event),
+            Input::Event(event) => self.on_event(now, event, out),
             Input::Synced(ticket) => self.intake.on_synced(ticket, out),
             Input::Gone(link) => self.intake.on_gone(link),
             Input::Message(..) | Input::Checkpointed(_) | Input::Signed(_) => {}
@@ -114,11 +125,12 @@ impl Machine for Depot {
         yard.fetcher.give_up_on_silence(now, out);
         self.intake.poll(now, yard, out);
         for ring in self.fill.poll(now, yard, out) {
-            self.census.retry(now, ring);
+            self.census.retry(now, ring, out);
         }
         self.scrub.poll(now, yard, out);
         // After all that reads the shelf, which shows a discard only once it has been carried out.
         self.census.poll(now, yard, out);
+        self.clearance.poll(now, yard, out);
         yard.fetcher.ask(now, out);
         yard.shelf.tidy(now, out);
     }
@@ -126,6 +138,6 @@ impl Machine for Depot {
     fn deadline(&self) -> Option<Instant> {
         let background = [self.fill.deadline(), self.census.deadline(), Some(self.scrub.deadline())];
         let foreground = [self.intake.deadline(), self.yard.fetcher.deadline(), self.yard.shelf.deadline()];
-        foreground.into_iter().chain(background).flatten().min()
+        foreground.into_iter().chain(background).chain([self.clearance.deadline()]).flatten().min()
     }
 }

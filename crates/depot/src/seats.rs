@@ -1,11 +1,12 @@
-//! The rings that this server sits in, each at its latest certified head.
+//! The rings that this server sits in, or is about to, each at its latest certified head.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use keel_machine::{Context, Link, Snapshot};
-use keel_proof::{Block, Directory, Invalid, ProjectId, PublicKey, Right, RingId, ServerId, Time, Verifier};
+use keel_proof::{Block, Directory, Invalid, ProjectId, PublicKey, Right, RingId, Role, ServerId};
+use keel_proof::{Time, Verifier};
 use keel_wire::depot::Uploader;
 use keel_wire::reply::Declined;
 
@@ -32,7 +33,22 @@ impl Seats {
 
     /// `None` before the ring's first head, and after this server has left it.
     pub fn get(&self, ring: RingId) -> Option<&Snapshot> {
-        self.snapshots.get(&ring).filter(|snapshot| snapshot.lineage.committee().member(self.me).is_ok())
+        self.snapshots.get(&ring)
+    }
+
+    pub fn leave(&mut self, ring: RingId) {
+        self.snapshots.remove(&ring);
+    }
+
+    /// Whether a ring that we hold may need this project's chunks.
+    pub fn meets(&self, project: ProjectId) -> bool {
+        self.snapshots.values().any(|snapshot| snapshot.lineage.committee().range.meets(project))
+    }
+
+    /// Any primary may be about to join a ring, and so need its content.
+    pub fn may_fetch(&self, server: ServerId, ring: RingId, project: ProjectId) -> bool {
+        let primary = self.directory.servers.get(&server).is_some_and(|server| server.role == Role::Primary);
+        primary && self.get(ring).is_some_and(|snapshot| snapshot.lineage.committee().range.meets(project))
     }
 
     pub fn time(&self, ring: RingId) -> Option<Time> {
@@ -54,7 +70,7 @@ impl Seats {
         let Some(committee) = self.get(ring).map(|snapshot| snapshot.lineage.committee()) else {
             return Vec::new();
         };
-        let here = committee.member(self.me).expect("we have a seat").site;
+        let Some(here) = self.directory.servers.get(&self.me).map(|me| me.site) else { return Vec::new() };
         let others = committee.members.iter().filter(|member| member.server != self.me);
         let mut others: Vec<_> =
             others.map(|member| (member.server, self.directory.delay(here, member.site) * 2)).collect();

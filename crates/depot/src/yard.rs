@@ -85,11 +85,11 @@ impl Yard {
         out: &mut Vec<Action>,
     ) {
         match message {
-            Transfer::Want { .. } if !self.seats.shares(from, ring, chunk.project) => {
-                out.push(transfer(from, ring, chunk, Transfer::Lack));
+            Transfer::Want { wait } if self.seats.may_fetch(from, ring, chunk.project) => {
+                self.serve(now, from, ring, chunk, wait, out);
             }
+            Transfer::Want { .. } => out.push(transfer(from, ring, chunk, Transfer::Lack)),
             _ if !self.seats.shares(from, ring, chunk.project) => {}
-            Transfer::Want { wait } => self.serve(now, from, ring, chunk, wait, out),
             Transfer::Lack => self.fetcher.refused(now, from, chunk, out),
             Transfer::Here(bytes) | Transfer::Push { bytes, .. } if !is_genuine(chunk, &bytes) => {
                 let (peer, why) = (Peer::Server(from), Invalid::Content);

@@ -49,4 +49,6 @@ pub enum Write {
     Cache(ChunkId, Blob),
     /// Encoded nodes of a ring's Merkle map, copied from a peer, children before parents.
     Nodes(RingId, Vec<(Hash, Blob)>),
+    /// Deletes a ring's checkpoint and all its nodes, once this part's earlier checkpoints are stored.
+    Abandon(RingId),
 }

@@ -7,6 +7,7 @@ use keel_proof::state::State;
 use keel_proof::{Block, Certificate, Directory, Epoch, Invalid, Lineage, ProjectId, RingId, ServerId, Time};
 use keel_proof::{Verified, View};
 use keel_wire::Tag;
+use keel_wire::admin::Stocktaking;
 
 use crate::Peer;
 
@@ -36,9 +37,16 @@ pub enum Event {
     Lacking(RingId, ChunkId),
     /// Tree to every other part, and to the network: the catalog changed the layout.
     Directory(Arc<Directory>),
+    /// Depot to ring: it has gone through all the ring's versions; or, with `None`, it must do so again.
+    Counted(RingId, Option<Stocktaking>),
+    /// Ring to tree and depot: the ring has certified a head without this server, which wants no seat in
+    /// it. Its data is to be deleted.
+    Left(Lineage),
+    /// To ring: the server is about to stop. Hand over every leadership, and then notice [`Notice::SteppedDown`].
+    Stop,
 }
 
-/// For logs, metrics and the simulator's count of rare paths. Nothing depends on one.
+/// For logs, metrics and the simulator's count of rare paths. No protocol logic depends on one.
 #[derive(Clone, Debug)]
 pub enum Notice {
     /// A peer sent something that an honest one would not have.
@@ -49,4 +57,6 @@ pub enum Notice {
     FirstVote(RingId, Epoch),
     /// Something that does not happen in a healthy ring, by a fixed name.
     Rare(RingId, &'static str),
+    /// After [`Event::Stop`]: this server leads no ring, and nothing waits on it.
+    SteppedDown,
 }

@@ -21,6 +21,7 @@ use keel_wire::Message;
 pub use action::{Action, Ticket, Write};
 pub use clock::{Instant, Now};
 pub use event::{Event, Notice, Snapshot};
+pub use keel_wire::admin::Space;
 
 pub trait Machine: Send {
     fn handle(&mut self, now: Now, input: Input, out: &mut Vec<Action>);
@@ -113,6 +114,11 @@ pub trait Disk: Send + Sync {
 
     /// Whether so little space is left that new content should be declined.
     fn nearly_full(&self) -> bool;
+
+    /// For operators. `None` if the disk cannot tell.
+    fn space(&self) -> Option<Space> {
+        None
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

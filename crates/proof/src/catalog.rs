@@ -4,10 +4,8 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::limits::ENTRY_BYTES;
-use crate::{
-    Administrators, Answer, Invalid, Key, Metadata, Op, ProjectId, PublicKey, RingId, RingPlan, Server, Site,
-    SiteId, encode,
-};
+use crate::{Administrators, Answer, Blob, Committee, Cut, Invalid, Key, Metadata, Op, ProjectId, PublicKey};
+use crate::{RingId, RingPlan, Server, ServerId, Site, SiteId, Succession, Time, encode};
 
 const LABEL: &str = "record";
 
@@ -24,6 +22,33 @@ pub enum Record {
     Ring(RingPlan),
     User(User),
     Project(Project),
+    /// Takes the place of a server's record. Its id is never used again.
+    Departure(ServerId),
+    Announcement(Announcement),
+    /// The catalog's own copy of the order that appointed this generation of administrators, for mandates
+    /// to show. It is kept encoded, since an order holds records.
+    Rotation {
+        generation: u64,
+        order: Blob,
+    },
+    Invitation(Invitation),
+}
+
+/// The newest epoch of a ring that the catalog has been shown. Whoever knows it believes no earlier one.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Announcement {
+    pub committee: Committee,
+    /// The latest recoveries, oldest first.
+    pub cuts: Vec<Cut>,
+}
+
+/// Whoever holds the ticket's secret may enrol one key under this name.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Invitation {
+    pub ticket: PublicKey,
+    pub name: String,
+    /// Using it or withdrawing it sets this to zero.
+    pub expires: Time,
 }
 
 /// An enrolled user, who may create projects.
@@ -58,20 +83,30 @@ impl Fact {
     /// epochs than fit in a request.
     pub fn into_imports(mut self) -> Vec<Op> {
         let epoch = self.answer.certificate.head.epoch;
-        let (mut ops, mut run, mut bytes) = (Vec::new(), Vec::new(), 0);
-        for (_, succession) in (0..epoch.0).zip(self.answer.successions) {
-            let size = encode(&succession).len();
-            if bytes + size > ENTRY_BYTES / 2 {
-                ops.push(Op::FollowCatalog(std::mem::take(&mut run)));
-                bytes = 0;
-            }
-            bytes += size;
-            run.push(succession);
-        }
-        self.answer.successions = run;
+        self.answer.successions.truncate(usize::try_from(epoch.0).unwrap_or(usize::MAX));
+        let mut runs = in_runs(std::mem::take(&mut self.answer.successions));
+        self.answer.successions = runs.pop().unwrap_or_default();
+        let mut ops: Vec<_> = runs.into_iter().map(Op::FollowCatalog).collect();
         ops.push(Op::Import(Box::new(self)));
         ops
     }
+}
+
+/// Cuts successions into runs that each fit in a request.
+pub fn in_runs(successions: Vec<Succession>) -> Vec<Vec<Succession>> {
+    let (mut runs, mut bytes) = (Vec::<Vec<_>>::new(), 0);
+    for succession in successions {
+        let size = encode(&succession).len();
+        match runs.last_mut().filter(|_| bytes + size <= ENTRY_BYTES / 2) {
+            Some(run) => run.push(succession),
+            None => {
+                runs.push(vec![succession]);
+                bytes = 0;
+            }
+        }
+        bytes += size;
+    }
+    runs
 }
 
 impl Project {
@@ -108,7 +143,10 @@ impl Record {
         match self {
             Self::Administrators(_) => administrators_key(),
             Self::Site(site) => key(format!("{LAYOUT}sites/{}", site.id)),
-            Self::Server(server) => key(format!("{LAYOUT}servers/{}", server.id)),
+            Self::Server(Server { id, .. }) | Self::Departure(id) => key(format!("{LAYOUT}servers/{id}")),
+            Self::Announcement(announcement) => announcement_key(announcement.committee.ring),
+            Self::Rotation { generation, .. } => key(format!("{LAYOUT}rotations/{generation}")),
+            Self::Invitation(invitation) => invitation_key(&invitation.ticket),
             Self::Ring(plan) => ring_key(plan.ring),
             Self::User(user) => user_key(&user.key),
             Self::Project(project) => project_key(&project.name),
@@ -130,6 +168,14 @@ pub fn administrators_key() -> Key {
 
 pub fn ring_key(ring: RingId) -> Key {
     key(format!("{LAYOUT}rings/{ring}"))
+}
+
+pub fn announcement_key(ring: RingId) -> Key {
+    key(format!("{LAYOUT}epochs/{ring}"))
+}
+
+pub fn invitation_key(ticket: &PublicKey) -> Key {
+    key(format!("invitations/{ticket}"))
 }
 
 pub fn user_key(user: &PublicKey) -> Key {

@@ -1,14 +1,14 @@
 //! Who and where everyone is: the founding document, amended by the catalog's records.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use crate::catalog::Record;
-use crate::{
-    Administrators, ClusterId, Committee, Founding, Invalid, Key, Lineage, RingId, Server, ServerId, Site,
-    SiteId,
-};
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::catalog::{Announcement, Record};
+use crate::{Administrators, ClusterId, Committee, Document, Founding, Invalid, Key, Lineage, Order};
+use crate::{RingId, Role, Server, ServerId, Site, SiteId};
 
 /// Assumed between sites whose round trip nobody configured.
 const DEFAULT_ROUND_TRIP_MS: u16 = 150;
@@ -22,6 +22,40 @@ pub struct Directory {
     pub servers: BTreeMap<ServerId, Server>,
     /// Each ring as it was founded. Its [`Lineage`] leads from there to the present.
     pub rings: BTreeMap<RingId, Arc<Committee>>,
+    /// For the rings that the catalog knows to have changed since.
+    pub announcements: BTreeMap<RingId, Announcement>,
+    /// The servers that were removed.
+    pub departed: BTreeSet<ServerId>,
+    /// The orders that appointed new administrators, by generation.
+    pub rotations: BTreeMap<u64, Order>,
+    amendments: BTreeMap<Key, Record>,
+}
+
+/// A directory as a file. The cluster's id covers the founding only: the amendments are as trustworthy as
+/// whoever handed the file over, until the catalog has been read.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Roster {
+    pub founding: Founding,
+    pub amendments: Vec<Record>,
+}
+
+impl Document for Roster {
+    const KIND: &'static str = "cluster";
+    const FORMAT: u32 = 1;
+}
+
+impl From<Founding> for Roster {
+    fn from(founding: Founding) -> Self {
+        Self { founding, amendments: Vec::new() }
+    }
+}
+
+impl Roster {
+    pub fn open(self) -> Result<Directory, Invalid> {
+        let mut directory = Directory::new(self.founding)?;
+        self.amendments.into_iter().for_each(|record| directory.amend(record));
+        Ok(directory)
+    }
 }
 
 impl Directory {
@@ -34,6 +68,10 @@ impl Directory {
             servers: founding.servers.iter().map(|server| (server.id, server.clone())).collect(),
             rings: founding.rings.iter().map(|plan| (plan.ring, Arc::new(plan.committee(cluster)))).collect(),
             founding: Arc::new(founding),
+            announcements: BTreeMap::new(),
+            departed: BTreeSet::new(),
+            rotations: BTreeMap::new(),
+            amendments: BTreeMap::new(),
         };
         directory.rings.values().try_for_each(|committee| committee.check_shape())?;
         if !directory.rings.contains_key(&RingId::CATALOG) {
@@ -44,13 +82,33 @@ impl Directory {
 
     /// Takes in a record that the caller has verified to be the catalog's latest.
     pub fn amend(&mut self, record: Record) {
-        match record {
+        match record.clone() {
             Record::Administrators(administrators) => self.administrators = administrators,
             Record::Site(site) => drop(self.sites.insert(site.id, site)),
             Record::Server(server) => drop(self.servers.insert(server.id, server)),
             Record::Ring(plan) => drop(self.rings.insert(plan.ring, Arc::new(plan.committee(self.cluster)))),
-            Record::User(_) | Record::Project(_) => {}
+            Record::Departure(server) => {
+                self.servers.remove(&server);
+                self.departed.insert(server);
+            }
+            Record::Announcement(new) => {
+                let known = self.announcements.get(&new.committee.ring);
+                // A stale copy of the catalog must not bring a retired epoch back.
+                if known.is_some_and(|known| known.committee.epoch > new.committee.epoch) {
+                    return;
+                }
+                self.announcements.insert(new.committee.ring, new);
+            }
+            Record::Rotation { generation, order } => {
+                self.rotations.extend(borsh::from_slice(&order).ok().map(|order| (generation, order)));
+            }
+            Record::User(_) | Record::Project(_) | Record::Invitation(_) => return,
         }
+        self.amendments.insert(record.key(), record);
+    }
+
+    pub fn roster(&self) -> Roster {
+        Roster { founding: (*self.founding).clone(), amendments: self.amendments.values().cloned().collect() }
     }
 
     pub fn lineage(&self, ring: RingId) -> Option<Lineage> {
@@ -70,6 +128,14 @@ impl Directory {
                 && ring.faults() == usize::from(faults)
         };
         self.rings.values().filter(fits).map(|ring| ring.ring).collect()
+    }
+
+    pub fn primaries(&self) -> impl Iterator<Item = &Server> {
+        self.servers.values().filter(|server| server.role == Role::Primary)
+    }
+
+    pub fn server_name(&self, id: ServerId) -> String {
+        self.servers.get(&id).map_or_else(|| format!("server {id}"), |server| server.name.clone())
     }
 
     pub fn site_named(&self, name: &str) -> Option<SiteId> {

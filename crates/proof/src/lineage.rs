@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{Certificate, Command, Committee, Epoch, Head, Invalid, Mandate, Verified, Verifier};
+use crate::{Certificate, Command, Committee, Epoch, Head, Height, Invalid, Mandate, Verified, Verifier};
 
 /// How one epoch gave way to the next.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -13,6 +13,14 @@ pub enum Succession {
     Handover { certificate: Certificate, successors: Vec<Committee> },
     /// The ring had no quorum, and the administrators named its last head and next members.
     Recovery(Box<Mandate>),
+}
+
+/// Where a recovery cut a ring's chain. Whoever saw a higher head before `epoch` saw one that is lost.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Cut {
+    /// The epoch that the recovery began.
+    pub epoch: Epoch,
+    pub height: Height,
 }
 
 /// Verified by construction. Clones are cheap.
@@ -34,6 +42,13 @@ impl Succession {
         }
     }
 
+    /// `None` unless it is a recovery.
+    pub fn cut(&self) -> Option<Cut> {
+        let Self::Recovery(mandate) = self else { return None };
+        let (last, next) = recovery(&mandate.order.command).ok()?;
+        Some(Cut { epoch: next.epoch, height: last.height })
+    }
+
     fn ends(&self) -> Result<Epoch, Invalid> {
         match self {
             Self::Handover { certificate, .. } => Ok(certificate.head.epoch),
@@ -52,9 +67,14 @@ fn recovery(command: &Command) -> Result<(&Head, &Committee), Invalid> {
 }
 
 impl Lineage {
-    /// `founded` is the root of trust: it must come from the founding document or the catalog.
-    pub fn new(founded: Arc<Committee>) -> Self {
-        Self { committees: Arc::new(vec![founded]), successions: Arc::default() }
+    /// `root` is trusted: it must come from the founding document or the catalog. A server's lineages
+    /// begin at the founding, and a client's may begin at the epoch that the catalog last announced.
+    pub fn new(root: Arc<Committee>) -> Self {
+        Self { committees: Arc::new(vec![root]), successions: Arc::default() }
+    }
+
+    pub fn first_epoch(&self) -> Epoch {
+        self.committees[0].epoch
     }
 
     /// The newest committee known.
@@ -63,12 +83,13 @@ impl Lineage {
     }
 
     pub fn committee_at(&self, epoch: Epoch) -> Option<&Arc<Committee>> {
-        self.committees.get(usize::try_from(epoch.0).ok()?)
+        self.committees.get(usize::try_from(epoch.0.checked_sub(self.first_epoch().0)?).ok()?)
     }
 
     /// What someone who knows `epoch` needs in order to reach the present. The first ended that epoch.
     pub fn since(&self, epoch: Epoch) -> &[Succession] {
-        usize::try_from(epoch.0).ok().and_then(|known| self.successions.get(known..)).unwrap_or_default()
+        let known = usize::try_from(epoch.0.saturating_sub(self.first_epoch().0));
+        known.ok().and_then(|known| self.successions.get(known..)).unwrap_or_default()
     }
 
     /// Follows as many of these successions as are new. Those before a bad one are kept.

@@ -6,7 +6,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::catalog::Record;
-use crate::{Administrators, ClusterId, Command, Hash, Invalid, Order, Verified, Verifier};
+use crate::{Administrators, ClusterId, Command, Hash, Invalid, Order, Seating, Verified, Verifier};
 
 /// The founding document, with all but the administrators reduced to a hash.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -30,6 +30,10 @@ impl Charter {
 }
 
 impl Mandate {
+    pub fn seating(&self) -> Option<&Seating> {
+        if let Command::Seat(seating) = &self.order.command { Some(seating) } else { None }
+    }
+
     /// Each set of administrators that it names, the founders first. The last one signed the order.
     pub fn generations(&self) -> impl Iterator<Item = &Administrators> {
         std::iter::once(&self.charter.administrators).chain(self.rotations.iter().filter_map(appointed))

@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::catalog::Record;
 use crate::{ClusterId, Hash, Invalid, PublicKey, SecretKey, Signature, Verified, Verifier, VersionNumber};
-use crate::{Committee, Epoch, Head, RingId, ServerId, SiteId, Time};
+use crate::{Committee, Epoch, Head, Member, RingId, ServerId, SiteId, Time};
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Administrators {
@@ -31,17 +31,23 @@ pub enum Command {
     },
 }
 
-/// One server is to take another's seat in a ring, once it has copied the data.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+/// A ring is to change its members, once all who are new to it have copied its data.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Seating {
     pub ring: RingId,
-    pub leaver: ServerId,
-    pub joiner: ServerId,
+    /// It applies only while these are the members, in this order.
+    pub from: Vec<ServerId>,
+    /// The home first.
+    pub to: Vec<Sitter>,
+    pub expires: Time,
+}
+
+/// A member to be. It brings its own voting key.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Sitter {
+    pub server: ServerId,
     pub site: SiteId,
     pub identity: PublicKey,
-    /// The joiner's index among the members. 0 is the home.
-    pub place: u8,
-    pub expires: Time,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -49,6 +55,28 @@ pub struct Order {
     pub cluster: ClusterId,
     pub command: Command,
     pub signatures: Vec<(PublicKey, Signature)>,
+}
+
+impl Seating {
+    pub fn applies_to(&self, committee: &Committee, time: Time) -> bool {
+        self.ring == committee.ring
+            && time <= self.expires
+            && committee.servers().eq(self.from.iter().copied())
+    }
+
+    pub fn joiners(&self) -> impl Iterator<Item = &Sitter> {
+        self.to.iter().filter(|sitter| !self.from.contains(&sitter.server))
+    }
+
+    pub fn leavers(&self) -> impl Iterator<Item = ServerId> {
+        self.from.iter().copied().filter(|server| self.to.iter().all(|sitter| sitter.server != *server))
+    }
+}
+
+impl Sitter {
+    pub fn voting_with(self, voting: PublicKey) -> Member {
+        Member { server: self.server, site: self.site, identity: self.identity, voting }
+    }
 }
 
 impl Order {

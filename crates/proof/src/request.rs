@@ -11,7 +11,7 @@ use crate::limits::{INLINE_BYTES, METADATA_BYTES, PATH_BYTES};
 use crate::{
     ClusterId, Epoch, Hash, Invalid, Key, Metadata, Order, PublicKey, Receipt, RequestId, SecretKey,
 };
-use crate::{Mandate, Signature, Succession, Time, Verified, Verifier, VersionNumber};
+use crate::{Mandate, RingId, Signature, Succession, Time, Verified, Verifier, VersionNumber};
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Request {
@@ -56,6 +56,13 @@ pub enum Op {
     },
     /// Brings the ring up to date with the catalog's epochs, when they are too many for one import.
     FollowCatalog(Vec<Succession>),
+    /// Shows the catalog how a ring has gone on since it was last announced. Anyone may.
+    Announce {
+        ring: RingId,
+        successions: Vec<Succession>,
+    },
+    /// Enrols this key as a user. The request is signed with an invitation's ticket.
+    Enrol(PublicKey),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

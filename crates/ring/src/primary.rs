@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 use std::time::Duration;
 
-use keel_machine::{Action, Context, Event, Input, Instant, Machine, Now, Peer, Recovered};
+use keel_machine::{Action, Context, Event, Input, Instant, Machine, Notice, Now, Peer, Recovered};
 use keel_proof::{Attestation, Claim, Hash, Receipt, RingId, Seal, SecretKey, ServerId};
 use keel_wire::Message;
 use keel_wire::admin::Report;
@@ -27,6 +27,9 @@ const PULSE: Duration = Duration::from_millis(100);
 /// A tick this late means that we were the slow one, and can blame nobody for the silence.
 const OWN_STALL: Duration = Duration::from_millis(150);
 
+/// After stepping down, for the requests that came to us to be forwarded and answered.
+const LINGER: Duration = Duration::from_millis(700);
+
 pub struct Primary {
     shared: Shared,
     seats: BTreeMap<RingId, Seat>,
@@ -35,6 +38,8 @@ pub struct Primary {
     next_pulse: Instant,
     /// A key was made at this start, and is not yet in the log.
     key_is_new: bool,
+    /// Once the server is to stop: when it may, unless it is found leading before then.
+    stop_at: Option<Instant>,
 }
 
 struct Shared {
@@ -70,6 +75,7 @@ impl Primary {
             next_tick: now.instant,
             next_pulse: now.instant,
             key_is_new: seed.is_none(),
+            stop_at: None,
         };
         // Recovery only repeats what was done before, so its actions are dropped.
         let mut repeated = Vec::new();
@@ -151,6 +157,13 @@ impl Primary {
                 let claim = Claim::Receipt { project, content, expires };
                 self.seats.entry(ring).and_modify(|seat| seat.vouch(step, claim, to, tag));
             }
+            Event::Counted(ring, stocktaking) => {
+                self.seats.entry(ring).and_modify(|seat| seat.on_counted(stocktaking));
+            }
+            Event::Stop => {
+                self.seats.values_mut().for_each(Seat::step_down);
+                self.stop_at = Some(now.instant + LINGER);
+            }
             _ => {}
         }
     }
@@ -191,6 +204,11 @@ impl Primary {
         {
             step.rare(RingId::CATALOG, "erased its key on retiring");
             step.forswear_key();
+        }
+        if self.stop_at.is_some() && self.seats.values().any(|seat| seat.is_leading(step)) {
+            self.stop_at = Some(now.instant + LINGER);
+        } else if self.stop_at.take_if(|at| *at <= now.instant).is_some() {
+            step.out.push(Action::Notice(Notice::SteppedDown));
         }
         if self.next_pulse <= now.instant {
             self.next_pulse = now.instant + PULSE;

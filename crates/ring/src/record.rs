@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use keel_proof::{Blob, Block, Epoch, Hash, Head, Height, Position, Quorum, RingId, SecretKey};
-use keel_proof::{Evidence, Succession, View, encode};
+use keel_proof::{Evidence, Mandate, Succession, View, encode};
 
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(crate) enum Record {
@@ -22,6 +22,8 @@ pub(crate) enum SeatRecord {
     Quorum(Arc<Quorum>),
     Succession(Succession),
     Evidence(Box<Evidence>),
+    /// The mandate under which we are copying the ring, to join it.
+    Joining(Box<Mandate>),
 }
 
 /// What a member's signatures have bound it to, beside its lock.

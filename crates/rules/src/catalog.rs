@@ -1,18 +1,24 @@
 //! The catalog's own rules. The administrators publish any record. An enrolled user creates and deletes
-//! the records of their own projects. Nothing else writes here.
+//! the records of their own projects. An invitation's holder enrols one key, and anyone may show that a
+//! ring has a new epoch. Nothing else writes here.
 
 use std::collections::BTreeSet;
 
-use keel_proof::catalog::{Record, administrators_key, ring_key, user_key};
+use keel_proof::catalog::{Announcement, Invitation, Record, User};
+use keel_proof::catalog::{administrators_key, announcement_key, invitation_key, ring_key, user_key};
 use keel_proof::content::Content;
 use keel_proof::limits::METADATA_BYTES;
 use keel_proof::map::MissingNode;
 use keel_proof::state::{Changes, State};
 use keel_proof::{Administrators, Command, Condition, Directory, Key, Op, Order, ProjectId, PublicKey};
-use keel_proof::{Refusal, Request, RequestId, RingId, RingPlan, Time, Version, VersionNumber, encode};
+use keel_proof::{Refusal, Request, RequestId, RingId, RingPlan, Succession, Time, Version};
+use keel_proof::{VersionNumber, encode};
 
 use crate::execution::{Execution, Step, require};
 use crate::files::number_of;
+
+/// As many as fit in a record beside the largest committee.
+const ANNOUNCED_CUTS: usize = 128;
 
 /// The catalog's first state, in which the founding administrators are version 1 of their record.
 pub(crate) fn found(empty: &State, directory: &Directory) -> Result<State, MissingNode> {
@@ -64,10 +70,63 @@ impl Execution {
         for (replaces, record) in records {
             self.check_publication(order, *replaces, record)?;
         }
-        for (_, record) in records {
-            put(&mut self.state, record, request.author, id, self.time)?;
+        let rotation = records.iter().find(|(_, record)| matches!(record, Record::Administrators(_)));
+        let rotation = rotation
+            .map(|(replaces, _)| Record::Rotation { generation: replaces.0, order: encode(order).into() });
+        require(rotation.as_ref().is_none_or(fits), Refusal::Invalid)?;
+        let mut records = records.iter().map(|(_, record)| record).chain(&rotation);
+        records.try_for_each(|record| self.publish(id, request, record))
+    }
+
+    /// Succeeds, and writes nothing, if the catalog knows all this already.
+    pub(crate) fn announce(
+        &mut self,
+        id: RequestId,
+        request: &Request,
+        ring: RingId,
+        successions: &[Succession],
+    ) -> Step {
+        require(request.key.project == ProjectId::CATALOG && ring != RingId::CATALOG, Refusal::Invalid)?;
+        let mut known = match self.record(&announcement_key(ring))? {
+            Some(Record::Announcement(known)) => known,
+            _ => {
+                let founded = self.plan_of(ring)?.ok_or(Refusal::Invalid)?;
+                Announcement { committee: founded.committee(request.cluster), cuts: Vec::new() }
+            }
+        };
+        let before = known.committee.epoch;
+        for succession in successions {
+            let next = self.rules.verifier.succession(&known.committee, succession);
+            if let Some(next) = next.map_err(|_| Refusal::Invalid)? {
+                known.committee = next.into_inner();
+                known.cuts.extend(succession.cut());
+            }
         }
-        Ok(())
+        known.cuts.drain(..known.cuts.len().saturating_sub(ANNOUNCED_CUTS));
+        if known.committee.epoch == before {
+            return Ok(());
+        }
+        self.publish(id, request, &Record::Announcement(known))
+    }
+
+    pub(crate) fn enrol(&mut self, id: RequestId, request: &Request, key: PublicKey) -> Step {
+        require(request.key.project == ProjectId::CATALOG && !key.is_weak(), Refusal::Invalid)?;
+        let Some(Record::Invitation(invitation)) = self.record(&invitation_key(&request.author))? else {
+            return Err(Refusal::Denied.into());
+        };
+        require(self.time <= invitation.expires, Refusal::Outdated)?;
+        // Or an invitation could rename a user, or undo a revocation.
+        require(self.record(&user_key(&key))?.is_none(), Refusal::Denied)?;
+        self.publish(
+            id,
+            request,
+            &Record::User(User { key, name: invitation.name.clone(), revoked: false }),
+        )?;
+        self.publish(id, request, &Record::Invitation(Invitation { expires: Time(0), ..invitation }))
+    }
+
+    fn publish(&mut self, id: RequestId, request: &Request, record: &Record) -> Step {
+        Ok(put(&mut self.state, record, request.author, id, self.time)?)
     }
 
     fn command_of<'a>(&self, administrators: &Administrators, order: &'a Order) -> Step<&'a Command> {
@@ -91,8 +150,14 @@ impl Execution {
             Record::Administrators(Administrators { keys, threshold }) => {
                 (1..=keys.len()).contains(&usize::from(*threshold)) && !keys.iter().any(PublicKey::is_weak)
             }
-            Record::Site(_) => true,
-            Record::Server(server) => !server.identity.is_weak(),
+            Record::Site(_) | Record::Departure(_) => true,
+            Record::Server(server) => {
+                !server.identity.is_weak()
+                    && self.record(&record.key())? != Some(Record::Departure(server.id))
+            }
+            Record::Invitation(invitation) => !invitation.ticket.is_weak(),
+            // The catalog writes these itself.
+            Record::Announcement(_) | Record::Rotation { .. } => false,
             // A ring's founders are the root of its lineage, so they are never replaced.
             Record::Ring(plan) => self.is_sound(plan) && !self.has_ring(plan.ring)?,
             // The rings never forget a revocation, so the catalog does not either.
@@ -104,7 +169,7 @@ impl Execution {
                 project.check().is_ok() && !project.owner.is_weak() && self.has_ring(project.id.born_in())?
             }
         };
-        require(sound && encode(&record.to_metadata()).len() <= METADATA_BYTES, Refusal::Invalid)
+        require(sound && fits(record), Refusal::Invalid)
     }
 
     fn is_sound(&self, plan: &RingPlan) -> bool {
@@ -116,11 +181,21 @@ impl Execution {
     }
 
     fn has_ring(&self, ring: RingId) -> Step<bool> {
-        let founded = self.rules.directory.founding.rings.iter().any(|plan| plan.ring == ring);
-        Ok(founded || self.record(&ring_key(ring))?.is_some())
+        Ok(self.plan_of(ring)?.is_some())
+    }
+
+    fn plan_of(&self, ring: RingId) -> Step<Option<RingPlan>> {
+        Ok(match self.record(&ring_key(ring))? {
+            Some(Record::Ring(plan)) => Some(plan),
+            _ => self.rules.directory.founding.rings.iter().find(|plan| plan.ring == ring).cloned(),
+        })
     }
 
     fn record(&self, key: &Key) -> Step<Option<Record>> {
         Ok(self.state.latest(key)?.and_then(|version| Record::from_metadata(&version.metadata)))
     }
+}
+
+fn fits(record: &Record) -> bool {
+    encode(&record.to_metadata()).len() <= METADATA_BYTES
 }

@@ -126,6 +126,8 @@ impl Execution {
             Op::Import(fact) => self.import(request, fact)?,
             Op::FollowCatalog(successions) => self.follow_catalog(successions)?,
             Op::Order(order) => self.obey(id, request, order)?,
+            Op::Announce { ring, successions } => self.announce(id, request, *ring, successions)?,
+            Op::Enrol(key) => self.enrol(id, request, *key)?,
             Op::Rekey { epoch, voting } => self.rekey(request, *epoch, *voting)?,
             Op::Join { mandate, epoch, voting } => self.join(request, mandate, *epoch, *voting)?,
         }

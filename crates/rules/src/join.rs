@@ -1,10 +1,24 @@
-//! A server that has copied a ring's data takes a member's seat, under the administrators' mandate.
+//! Servers that have copied a ring's data take seats in it, under the administrators' mandate.
 //!
-//! The joiner itself signs the request, so the handover cannot be proposed before it is ready.
+//! Each joiner signs its own request, and the last of them ends the epoch. So the handover cannot be
+//! proposed before all of them are ready.
 
-use keel_proof::{Command, Epoch, Mandate, Member, PublicKey, Refusal, Request, View};
+use std::time::Duration;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use keel_proof::state::Note;
+use keel_proof::{Committee, Epoch, Mandate, Member, PublicKey, Refusal, Request, Sitter, Time, View};
 
 use crate::execution::{Execution, Step, require};
+
+/// A joiner asks every second. One that has stopped asking may be down, or behind again.
+const READY_FOR: Duration = Duration::from_secs(5);
+
+#[derive(BorshSerialize, BorshDeserialize)]
+struct Ready {
+    member: Member,
+    time: Time,
+}
 
 impl Execution {
     pub(crate) fn join(
@@ -15,24 +29,40 @@ impl Execution {
         voting: PublicKey,
     ) -> Step {
         let current = &*self.rules.committee;
-        let command = self.rules.verifier.mandate(current.cluster, mandate).map_err(|_| Refusal::Denied)?;
-        let Command::Seat(seating) = *command else { return Err(Refusal::Invalid.into()) };
-        require(seating.ring == current.ring && seating.identity == request.author, Refusal::Denied)?;
-        require(epoch == current.epoch && self.time <= seating.expires, Refusal::Outdated)?;
-        require(current.member(seating.leaver).is_ok(), Refusal::Outdated)?;
+        self.rules.verifier.mandate(current.cluster, mandate).map_err(|_| Refusal::Denied)?;
+        let seating = mandate.seating().ok_or(Refusal::Invalid)?;
+        let joiner = seating.joiners().find(|joiner| joiner.identity == request.author);
+        let joiner = joiner.ok_or(Refusal::Denied)?.voting_with(voting);
+        require(epoch == current.epoch && seating.applies_to(current, self.time), Refusal::Outdated)?;
 
-        let mut next = current.successor(self.view);
-        next.members.retain(|member| member.server != seating.leaver);
-        let joiner =
-            Member { server: seating.joiner, site: seating.site, identity: seating.identity, voting };
-        next.members.insert(usize::from(seating.place).min(next.members.len()), joiner);
+        let mut members = Vec::new();
+        for sitter in &seating.to {
+            match if sitter.server == joiner.server { Some(joiner) } else { self.ready(*sitter)? } {
+                Some(member) => members.push(member),
+                None => {
+                    let ready = Ready { member: joiner, time: self.time };
+                    return Ok(self.state.set_note(Note::Joiner(joiner.server), &ready)?);
+                }
+            }
+        }
+        let mut next = Committee { members, ..current.successor(self.view) };
         require(next.check_shape().is_ok(), Refusal::Invalid)?;
 
-        // Whoever leads now goes on leading, if it stays.
-        let leader = current.leader(self.view);
+        // Whoever leads now goes on leading, if it stays. Otherwise the home does.
+        let leader = next.member(current.leader(self.view).server).unwrap_or(&next.members[0]);
         let mut views = (0..next.members.len() as u64).map(|ahead| View(self.view.0.saturating_add(ahead)));
         next.first_view = views.find(|view| next.leader(*view) == leader).unwrap_or(self.view);
         self.successors.push(next);
         Ok(())
+    }
+
+    /// `None` unless it is a member already, or has lately asked to be.
+    fn ready(&self, sitter: Sitter) -> Step<Option<Member>> {
+        if let Ok(member) = self.rules.committee.member(sitter.server) {
+            return Ok(Some(*member));
+        }
+        let ready = self.state.note::<Ready>(Note::Joiner(sitter.server))?;
+        let recent = ready.filter(|ready| self.time.since(ready.time) <= READY_FOR);
+        Ok(recent.map(|ready| ready.member).filter(|member| *member == sitter.voting_with(member.voting)))
     }
 }

@@ -3,7 +3,7 @@
 //! ```text
 //! server.toml     the operator's choices
 //! identity.key    who this server is; it outlives its data
-//! founding.keel   which cluster it belongs to
+//! founding.keel   which cluster it belongs to, and who is in it; the server keeps this up to date
 //! data/           the store, with the voting key in its log; if lost, it is refilled from the others
 //! ```
 
@@ -12,7 +12,7 @@ use std::io::{self, Write};
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 
-use keel_proof::{Directory, Founding, Hash, SecretKey, encode};
+use keel_proof::{Directory, Document, Founding, Hash, Roster, SecretKey};
 
 use crate::{Config, Error};
 
@@ -52,9 +52,14 @@ impl Folder {
 
     /// Says which cluster the server belongs to, and how it is to run.
     pub fn join(&self, founding: &Founding, config: &Config) -> Result<(), Error> {
-        self.write(FOUNDING, &encode(founding))?;
+        self.keep(&founding.clone().into())?;
         let text = toml::to_string(config).map_err(|why| self.malformed(CONFIG, why))?;
         self.write(CONFIG, text.as_bytes())
+    }
+
+    /// So that after a start, even on an empty disk, the server knows of those that were added since.
+    pub fn keep(&self, roster: &Roster) -> Result<(), Error> {
+        self.write(FOUNDING, roster.to_text().as_bytes())
     }
 
     pub fn config(&self) -> Result<Config, Error> {
@@ -67,11 +72,11 @@ impl Folder {
         Ok(SecretKey::from_seed(seed))
     }
 
-    /// The cluster as it was founded.
+    /// The cluster as this server last knew it.
     pub fn directory(&self) -> Result<Directory, Error> {
-        let founding = borsh::from_slice(&self.read(FOUNDING)?)
-            .map_err(|_| self.malformed(FOUNDING, "it is damaged; copy it from another server"))?;
-        Directory::new(founding).map_err(|why| self.malformed(FOUNDING, why))
+        let roster = Roster::from_text(&self.read(FOUNDING)?)
+            .map_err(|why| self.malformed(FOUNDING, format!("{why}; copy it from another server")))?;
+        roster.open().map_err(|why| self.malformed(FOUNDING, why))
     }
 
     fn read(&self, name: &'static str) -> Result<Vec<u8>, Error> {

@@ -83,6 +83,7 @@ impl Server {
         };
         let world = World {
             me: me.id,
+            folder: folder.clone(),
             signer: Signer::new(config.sign_time(), Arc::clone(&mailboxes))?,
             mailboxes,
             network: Arc::clone(&network),

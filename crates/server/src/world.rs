@@ -11,10 +11,11 @@ use keel_wire::{Lane, Message};
 
 use crate::mailbox::Mailboxes;
 use crate::signer::Signer;
-use crate::{Counters, Observe};
+use crate::{Counters, Folder, Observe};
 
 pub(crate) struct World {
     pub me: ServerId,
+    pub folder: Folder,
     pub mailboxes: Arc<Mailboxes>,
     pub network: Arc<Network>,
     pub store: Arc<Store>,
@@ -29,7 +30,10 @@ impl World {
             Action::Send(to, message) => self.send([to], &message),
             Action::Broadcast(to, message) => self.send(to.into_iter().map(Peer::Server), &message),
             Action::Tell(to, event) => {
-                if let Event::Directory(directory) = &event {
+                if let (Part::Ring, Event::Directory(directory)) = (to, &event) {
+                    if let Err(error) = self.folder.keep(&directory.roster()) {
+                        tracing::error!("{error}; after a restart, this server may not know its peers");
+                    }
                     self.network.set_directory(Arc::clone(directory));
                 }
                 self.mailboxes.tell(to, Input::Event(event));

@@ -32,4 +32,4 @@ pub use dice::Dice;
 pub use history::{Ask, Call, CallId, History, Moment, Told};
 pub use shape::{DAWN, Shape, key};
 pub use storm::{Report, storm};
-pub use world::{Backup, Damage, Detail, Node, Sim, Weather};
+pub use world::{Backup, Damage, Detail, Job, Node, Sim, Switchboard, Weather};

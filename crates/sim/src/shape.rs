@@ -1,6 +1,6 @@
 //! What a simulated cluster is made of.
 //!
-//! Site `n` has the primary `ServerId(n)` and the user `n`. Every primary sits in every ring, and ring `r`
+//! Site `n` has the primary `ServerId(n)` and the user `n`. Each of these sits in every ring, and ring `r`
 //! has its home at site `r`: so the catalog is led by server 0, and the first project by server 1.
 
 use std::time::Duration;
@@ -21,6 +21,8 @@ pub struct Shape {
     pub projects: usize,
     /// The site of each secondary. They are numbered after the primaries.
     pub secondaries: Vec<SiteId>,
+    /// The site of each primary that has no seat at first. They are numbered after the secondaries.
+    pub spares: Vec<SiteId>,
     /// Primaries that run twice, in step, until they are split.
     pub twins: Vec<ServerId>,
     pub sign_time: Duration,
@@ -34,6 +36,7 @@ impl Shape {
             faults,
             projects: 1,
             secondaries: vec![SiteId(0); 2],
+            spares: Vec::new(),
             twins: Vec::new(),
             sign_time: Duration::ZERO,
             sync_time: Duration::from_millis(1),
@@ -45,11 +48,18 @@ impl Shape {
     }
 
     pub fn primaries(&self) -> Vec<ServerId> {
-        (0..self.sites() as u32).map(ServerId).collect()
+        (0..self.sites() as u32)
+            .map(ServerId)
+            .chain((0..self.spares.len()).map(|nth| self.spare(nth)))
+            .collect()
+    }
+
+    pub fn spare(&self, nth: usize) -> ServerId {
+        ServerId((self.sites() + self.secondaries.len() + nth) as u32)
     }
 
     pub fn servers(&self) -> Vec<ServerId> {
-        (0..(self.sites() + self.secondaries.len()) as u32).map(ServerId).collect()
+        (0..self.spare(self.spares.len()).0).map(ServerId).collect()
     }
 
     pub fn rings(&self) -> Vec<RingId> {
@@ -90,6 +100,7 @@ impl Shape {
     fn server(&self, id: ServerId) -> Server {
         let (role, site) = match (id.0 as usize).checked_sub(self.sites()) {
             None => (Role::Primary, SiteId(id.0 as u16)),
+            Some(nth) if id >= self.spare(0) => (Role::Primary, self.spares[nth - self.secondaries.len()]),
             Some(nth) => (Role::Secondary, self.secondaries[nth]),
         };
         let identity = key("identity", id.0).public();

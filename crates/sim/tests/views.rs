@@ -61,7 +61,7 @@ fn a_member_that_is_alone_in_a_later_view_is_fetched_back() {
     assert!(!sim.has_voted_since(stray, strayed));
 
     let deposed = sim.rare["deposed a leader"];
-sim.reconnect();
+    sim.reconnect();
     assert!(sim.run_until(Duration::from_secs(5), |sim| sim.has_voted_since(stray, strayed)));
     assert_eq!((sim.leader(RING), sim.rare["deposed a leader"]), (ServerId(1), deposed));
     assert_eq!(sim.check(), Ok(()));

@@ -4,6 +4,7 @@ use std::io;
 use std::sync::mpsc::Receiver;
 
 use keel_machine::{Part, Snapshot, Ticket};
+use keel_proof::RingId;
 
 use crate::checkpoint::Checkpointer;
 use crate::chunks::Packed;
@@ -16,6 +17,7 @@ pub enum Chore {
     Index(Packed),
     /// The part's earlier writes are durable.
     Checkpoint(Part, Ticket, Vec<Snapshot>),
+    Abandon(RingId),
 }
 
 /// Runs until every lane has stopped.
@@ -23,6 +25,7 @@ pub fn run(shared: &Shared, mut checkpointer: Checkpointer, chores: Receiver<Cho
     for chore in chores {
         match chore {
             Chore::Index(packed) => shared.kept.index(packed)?,
+            Chore::Abandon(ring) => checkpointer.abandon(ring)?,
             Chore::Checkpoint(part, ticket, snapshots) => {
                 checkpointer.store(&snapshots)?;
                 (shared.report)(Completion::Checkpointed(part, ticket));

@@ -3,7 +3,7 @@
 //! A checkpoint's nodes go first, and the record that names its root last. Nodes that it makes obsolete
 //! stay for a while, since older states are still being read and copied.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -13,7 +13,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use keel_machine::Snapshot;
 use keel_proof::map::{MissingNode, Node, NodeSource};
 use keel_proof::state::State;
-use keel_proof::{Certificate, Directory, Epoch, Hash, Height};
+use keel_proof::{Blob, Certificate, Directory, Epoch, Hash, Height};
 use keel_proof::{RingId, Succession, Verifier};
 
 use crate::index::{Index, Table};
@@ -24,6 +24,9 @@ const GRACE_CHECKPOINTS: usize = 2;
 
 /// Two states are compared in memory. If they differ in more nodes than this, the old ones are left on disk.
 const COMPARED_NODES: usize = 200_000;
+
+/// Of an abandoned ring, this many nodes are deleted after each checkpoint.
+const ABANDONED_NODES: usize = 50_000;
 
 /// What a disk keeps of a [`Snapshot`] besides its nodes. It is a claim like any other until verified.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
@@ -84,6 +87,8 @@ pub struct Checkpointer {
     latest: BTreeMap<RingId, (Height, Hash)>,
     /// The checkpoints whose obsolete nodes are still on disk, oldest first, and since when.
     obsolete: BTreeMap<RingId, VecDeque<(Height, Instant)>>,
+    /// The rings that this server has left, while any of their nodes remain.
+    abandoned: BTreeSet<RingId>,
 }
 
 impl Checkpointer {
@@ -105,7 +110,7 @@ impl Checkpointer {
         for (ring, height) in lists {
             obsolete.entry(ring).or_default().push_back((height, Instant::now()));
         }
-        (Self { index, nodes, grace, latest, obsolete }, snapshots)
+        (Self { index, nodes, grace, latest, obsolete, abandoned: BTreeSet::new() }, snapshots)
     }
 
     /// Stores the snapshots durably. A crash keeps all of them or none.
@@ -117,6 +122,7 @@ impl Checkpointer {
             if previous.is_some_and(|(height, _)| height > head.height) {
                 continue;
             }
+            self.abandoned.remove(&head.ring);
             self.nodes.flush(head.ring, &snapshot.state.map().unflushed())?;
             batch.insert(Table::Checkpoints, &head.ring, &Checkpoint::of(snapshot));
             self.latest.insert(head.ring, (head.height, head.root));
@@ -133,8 +139,29 @@ impl Checkpointer {
         self.index.sync()
     }
 
-    /// Deletes the obsolete nodes whose grace has run out.
+    /// Drops a ring's checkpoint now, and its nodes by and by.
+    pub fn abandon(&mut self, ring: RingId) -> io::Result<()> {
+        let mut batch = self.index.batch();
+        batch.remove(Table::Checkpoints, &ring);
+        for (height, _) in self.obsolete.remove(&ring).unwrap_or_default() {
+            batch.remove(Table::Obsolete, &(ring, height));
+        }
+        self.latest.remove(&ring);
+        self.abandoned.insert(ring);
+        batch.commit().and_then(|()| self.collect())
+    }
+
+    /// Deletes the obsolete nodes whose grace has run out, and some of those that are abandoned.
     pub fn collect(&mut self) -> io::Result<()> {
+        if let Some(&ring) = self.abandoned.first() {
+            let nodes = self.index.after::<(RingId, Hash), Blob>(Table::Nodes, Some(ring));
+            let of_ring = nodes.map_while(|((of, hash), _)| (of == ring).then_some(hash));
+            let hashes: Vec<_> = of_ring.take(ABANDONED_NODES).collect();
+            self.nodes.delete(ring, &hashes)?;
+            if hashes.len() < ABANDONED_NODES {
+                self.abandoned.remove(&ring);
+            }
+        }
         for (ring, lists) in &mut self.obsolete {
             // A ring whose checkpoint was dropped may pass through the states that had these nodes again.
             let Some((latest, _)) = self.latest.get(ring) else { continue };

@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 use std::{io, thread};
 
+use keel_machine::Space;
 use rustix::io::Errno;
 
 /// Below this much free space a disk is nearly full, unless that is more than a tenth of it.
@@ -33,6 +34,13 @@ impl Device {
     pub fn delay(self) {
         thread::sleep(self.sync_delay);
     }
+}
+
+/// Of the file system that holds this folder.
+pub fn space_under(folder: &Path) -> Option<Space> {
+    let disk = rustix::fs::statvfs(folder).ok()?;
+    let bytes = |blocks: u64| blocks.saturating_mul(disk.f_frsize);
+    Some(Space { free: bytes(disk.f_bavail), total: bytes(disk.f_blocks) })
 }
 
 pub fn nearly_full(folder: &Path) -> bool {

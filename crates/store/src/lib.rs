@@ -30,13 +30,14 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, mpsc};
 use std::{io, thread};
 
-use keel_machine::{Disk, Part, Recovered, Snapshot, Ticket, Write};
+use keel_machine::{Disk, Part, Recovered, Snapshot, Space, Ticket, Write};
 use keel_proof::content::ChunkId;
 use keel_proof::map::NodeSource;
 use keel_proof::{Blob, Directory, RingId, Role, Verifier};
 
 pub use checkpoint::Checkpoint;
 pub use config::Config;
+pub use device::space_under;
 pub use error::Error;
 
 use checkpoint::Checkpointer;
@@ -136,7 +137,7 @@ impl Store {
                     queue.push(Job::Free(place), 0, true);
                 }
             }
-            Write::Record(_) | Write::Mark | Write::Forget => {}
+            Write::Record(_) | Write::Mark | Write::Forget | Write::Abandon(_) => {}
         }
         let weight = lane::weight(&write);
         queue.push(Job::Write(write), weight, false);
@@ -226,6 +227,10 @@ impl Disk for Store {
 
     fn nearly_full(&self) -> bool {
         device::nearly_full(&self.shared.folder)
+    }
+
+    fn space(&self) -> Option<Space> {
+        space_under(&self.shared.folder)
     }
 }
 

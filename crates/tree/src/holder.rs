@@ -6,6 +6,7 @@ use std::sync::Arc;
 use keel_machine::{Action, Context, Event, Input, Instant, Machine, Now, Part, Peer, Recovered, Ticket};
 use keel_proof::RingId;
 use keel_wire::Message;
+use keel_wire::admin::Holdings;
 use keel_wire::reply::{Declined, Reply};
 use keel_wire::tree::ToTree;
 
@@ -83,6 +84,9 @@ impl Holder {
             ToTree::Read(read) => (read.ring, Some(read.tag)),
             ToTree::ReadChunk { ring, tag, .. } => (*ring, Some(*tag)),
             ToTree::Attested { ring, .. } | ToTree::Holder { ring, .. } => (*ring, None),
+            ToTree::Survey(tag) => {
+                return out.push(Action::Send(from, Message::Reply(*tag, self.report(now))));
+            }
         };
         let Some((holding, mut turn)) = self.enter(now, ring, out) else {
             let unknown = |tag| Message::Reply(tag, Reply::Declined(Declined::NotHere(Vec::new())));
@@ -103,6 +107,11 @@ impl Holder {
         }
     }
 
+    fn report(&self, now: Now) -> Reply {
+        let rings = self.holdings.values().filter_map(|holding| holding.report(now.instant)).collect();
+        Reply::Holdings(Holdings { clock: now.time, space: self.place.context.disk.space(), rings })
+    }
+
     fn on_event(&mut self, now: Now, event: Event, out: &mut Vec<Action>) {
         match event {
             Event::Certified { snapshot, blocks } => {
@@ -113,6 +122,13 @@ impl Holder {
             Event::Behind { lineage, damaged } => {
                 if let Some((holding, mut turn)) = self.enter(now, lineage.committee().ring, out) {
                     holding.on_behind(&mut turn, &lineage, damaged);
+                }
+            }
+            Event::Left(lineage) => {
+                let ring = lineage.committee().ring;
+                match self.holdings.get_mut(&ring).filter(|_| ring == RingId::CATALOG) {
+                    Some(catalog) => catalog.on_left(&lineage),
+                    None => drop(self.holdings.insert(ring, Holding::new(lineage, None))),
                 }
             }
             _ => {}
@@ -142,8 +158,11 @@ impl Holder {
             [Part::Ring, Part::Depot]
                 .map(|part| Action::Tell(part, Event::Directory(Arc::clone(&directory)))),
         );
-        self.place = self.place.with_directory(directory);
-        self.hold_our_share();
+        // A server that has been removed is about to stop.
+        if directory.servers.contains_key(&self.place.context.me) {
+            self.place = self.place.with_directory(directory);
+            self.hold_our_share();
+        }
     }
 }
 

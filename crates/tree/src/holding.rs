@@ -10,6 +10,7 @@ use std::time::Duration;
 use keel_machine::{Action, Event, Instant, Link, Part, Snapshot, Ticket};
 use keel_proof::{Attestation, Block, Epoch, Hash, Lineage, RingId, Role, ServerId};
 use keel_rules::Error;
+use keel_wire::admin::HeldRing;
 use keel_wire::reply::Declined;
 use keel_wire::tree::{Purpose, Push, Read, ToHolder};
 
@@ -80,6 +81,14 @@ impl Holding {
         self.chain.as_ref().filter(|_| self.current).map(|chain| &chain.snapshot)
     }
 
+    /// `None` for a ring that we neither hold nor are trying to.
+    pub fn report(&self, now: Instant) -> Option<HeldRing> {
+        let served = self.served().map(|it| (it.certificate.head.height, it.certificate.head.time));
+        let copy = self.transfer.as_ref().map(|transfer| transfer.progress(now));
+        let held = served.is_some() || copy.is_some() || self.following.is_some();
+        held.then_some(HeldRing { ring: self.lineage.committee().ring, served, copy })
+    }
+
     fn learn(&mut self, lineage: &Lineage) {
         if lineage.committee().epoch > self.lineage.committee().epoch {
             self.lineage = lineage.clone();
@@ -144,6 +153,12 @@ impl Holding {
         self.take_root(turn);
         self.current = false;
         self.copy_as_member(turn, damaged);
+    }
+
+    /// Our ring part no longer holds the catalog, so we follow it from where that left off.
+    pub fn on_left(&mut self, lineage: &Lineage) {
+        self.learn(lineage);
+        self.rooted_until = None;
     }
 
     /// A primary follows the catalog only while its own ring part does not hold it.

@@ -1,9 +1,9 @@
-//! What an operator's tools say to a primary, and what it reports back.
+//! What an operator's tools say to a server, and what it reports back.
 
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use keel_proof::{Certificate, Evidence, Mandate, PublicKey, Quorum, RingId, Succession, View};
+use keel_proof::{Certificate, Evidence, Height, Mandate, PublicKey, Quorum, RingId, Succession, Time, View};
 
 /// A mandate for one ring, with what the server may need to know first.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -35,6 +35,47 @@ pub struct SeatReport {
     pub evidence: Vec<Evidence>,
     pub view: View,
     pub activity: Activity,
+    /// `None` while it is still comparing its chunks with the ring's versions.
+    pub stocktaking: Option<Stocktaking>,
+}
+
+/// What a member found when it last went through a ring's versions.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Stocktaking {
+    /// The sizes of all versions together, with those saved since.
+    pub bytes: u64,
+    /// The versions for which it could not get every chunk.
+    pub lacking: u64,
+}
+
+/// What any server, primary or secondary, says that it holds.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Holdings {
+    pub clock: Time,
+    pub space: Option<Space>,
+    pub rings: Vec<HeldRing>,
+}
+
+/// Of the file system that holds a server's data, in bytes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Space {
+    pub free: u64,
+    pub total: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct HeldRing {
+    pub ring: RingId,
+    /// The height and stamp of the head that it serves, if it serves one.
+    pub served: Option<(Height, Time)>,
+    pub copy: Option<Copying>,
+}
+
+/// How far a copy of a ring's content has come.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Copying {
+    pub bytes: u64,
+    pub millis: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

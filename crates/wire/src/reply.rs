@@ -34,6 +34,7 @@ pub enum Reply {
     Declined(Declined),
     /// To an operator.
     Report(Box<crate::admin::Report>),
+    Holdings(crate::admin::Holdings),
 }
 
 /// One server's word for why it gives no answer. It is never an outcome.

@@ -32,6 +32,8 @@ pub enum ToTree {
         ring: RingId,
         message: ToHolder,
     },
+    /// From an operator: say what you hold.
+    Survey(Tag),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -120,7 +122,7 @@ pub enum Purpose {
 impl ToTree {
     pub fn lane(&self) -> Lane {
         match self {
-            Self::Read(_) => Lane::Batches,
+            Self::Read(_) | Self::Survey(_) => Lane::Batches,
             Self::ReadChunk { .. } => Lane::Bulk,
             Self::Attested { .. } => Lane::Votes,
             Self::Holder { message: ToHolder::Nodes { .. } | ToHolder::Chunks(..), .. } => Lane::Bulk,

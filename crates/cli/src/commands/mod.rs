@@ -1,3 +1,4 @@
+pub mod admin;
 pub mod demo;
 pub mod serve;
 pub mod user;

@@ -8,4 +8,5 @@ mod harness;
 mod hostile_clients;
 mod large_files;
 mod projects;
+mod seats;
 mod writers;

@@ -5,8 +5,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use keel_machine::Instant;
+use keel_proof::catalog::Announcement;
 use keel_proof::{Certificate, Committee, Directory, Epoch, Hash, Invalid, Key, Lineage, Query, RingId};
-use keel_proof::{Placement, ServerId, SiteId, Succession, Verified, Verifier, View};
+use keel_proof::{Cut, Placement, ServerId, SiteId, Succession, Verified, Verifier, View};
 
 use super::Floor;
 use super::content::PoorRelays;
@@ -34,6 +35,8 @@ pub struct Knowledge {
 
 pub(crate) struct Ring {
     pub lineage: Lineage,
+    /// Where its recoveries cut it, those from before the lineage included.
+    cuts: Vec<Cut>,
     /// Of the newest certificate seen in this epoch.
     view: View,
     /// What the network alone makes a save wait under this view's leader.
@@ -77,7 +80,9 @@ impl Knowledge {
     /// Takes a newer directory of the same cluster.
     pub fn amend(&mut self, directory: Arc<Directory>) {
         for (&id, lineage) in directory.rings.keys().filter_map(|id| Some((id, directory.lineage(*id)?))) {
-            self.rings.entry(id).or_insert_with(|| Ring::new(lineage)).lead(View(0), &directory, self.site);
+            let ring = self.rings.entry(id).or_insert_with(|| Ring::new(lineage));
+            directory.announcements.get(&id).inspect(|announcement| ring.anchor(announcement));
+            ring.lead(View(0), &directory, self.site);
         }
         self.placements =
             directory.sites.keys().map(|site| (*site, Placement::of(&directory, *site))).collect();
@@ -95,6 +100,7 @@ impl Knowledge {
         let before = ring.committee().epoch;
         let result = ring.lineage.extend(&self.verifier, successions);
         if ring.committee().epoch > before {
+            ring.cuts.extend(ring.lineage.since(before).iter().filter_map(Succession::cut));
             ring.view = View(0);
             ring.lead(ring.committee().first_view, &self.directory, self.site);
             self.routes.retain(|(ring, _), _| *ring != id);
@@ -159,6 +165,9 @@ impl Knowledge {
     ) -> Result<Verified<Certificate>, Trouble> {
         let ring = self.rings.get_mut(&id).expect("errands run only in known rings");
         let (head, expected) = (&certificate.head, ring.committee().epoch);
+        if head.epoch < ring.lineage.first_epoch() {
+            return Err(Trouble::Retired);
+        }
         let committee = ring.lineage.committee_at(head.epoch);
         let committee = committee.ok_or(Invalid::Epoch { expected, found: head.epoch })?;
         let verified = self.verifier.certificate(committee, certificate.clone())?;
@@ -175,9 +184,8 @@ impl Knowledge {
     /// Fails if a recovery went on from below a head that this user has seen. The ring will reach that
     /// height again, with other contents.
     pub(crate) fn check_kept(&self, ring: RingId, floor: Floor) -> Result<(), Error> {
-        let ends = self.rings[&ring].lineage.since(floor.epoch).iter();
-        let recoveries = ends.filter(|end| matches!(end, Succession::Recovery(_)));
-        match recoveries.map(|recovery| recovery.last_head().height).min() {
+        let since = self.rings[&ring].cuts.iter().filter(|cut| cut.epoch > floor.epoch);
+        match since.map(|cut| cut.height).min() {
             Some(kept) if kept < floor.height => Err(Error::Rewound { ring, seen: floor.height, kept }),
             _ => Ok(()),
         }
@@ -222,7 +230,16 @@ impl Knowledge {
 
 impl Ring {
     fn new(lineage: Lineage) -> Self {
-        Self { lineage, view: View(0), save_time: Duration::ZERO }
+        Self { lineage, cuts: Vec::new(), view: View(0), save_time: Duration::ZERO }
+    }
+
+    /// ⚠ The catalog's word outranks any chain of handovers, which the thief of old keys could have made.
+    fn anchor(&mut self, Announcement { committee, cuts }: &Announcement) {
+        let agreed = self.lineage.committee_at(committee.epoch).is_some_and(|known| **known == *committee);
+        if !agreed && committee.epoch >= self.lineage.first_epoch() {
+            (self.lineage, self.view) = (Lineage::new(Arc::new(committee.clone())), committee.first_view);
+            self.cuts.clone_from(cuts);
+        }
     }
 
     pub fn committee(&self) -> &Arc<Committee> {

@@ -38,6 +38,9 @@ use read::Read;
 pub use session::{Floor, Prepared, Session};
 use update::Update;
 
+/// An operation that takes this long may be asking members that have all been replaced.
+const DOUBT_AFTER: Duration = Duration::from_secs(2);
+
 pub enum Operation {
     Update(Prepared),
     /// `span` asks for those bytes of the version found too, if its content is a single chunk.
@@ -104,7 +107,8 @@ pub enum Output {
     /// Best effort.
     Send(ServerId, Message),
     Finished(Tag, Result<Done, Error>),
-    /// A ring has a member that the directory lacks. Read the catalog's layout, and [`Knowledge::amend`].
+    /// A ring has a member that the directory lacks, or is so late that it may have moved. Read the
+    /// catalog's layout, and [`Knowledge::amend`].
     LayoutOutdated,
 }
 
@@ -113,10 +117,12 @@ pub struct Core {
     pending: BTreeMap<Tag, Pending>,
     timers: BTreeSet<(Instant, Tag)>,
     last_tag: Tag,
+    next_doubt: Instant,
 }
 
 struct Pending {
     errand: Box<dyn Errand>,
+    began: Instant,
     timer: Instant,
     deadline: Instant,
 }
@@ -129,6 +135,7 @@ impl Core {
             pending: BTreeMap::new(),
             timers: BTreeSet::new(),
             last_tag: Tag(0),
+            next_doubt: Instant::default(),
         }
     }
 
@@ -150,7 +157,7 @@ impl Core {
         match Self::errand(&mut Turn { now, tag, knowledge: &mut self.knowledge, out }, session, operation) {
             Ok(errand) => {
                 let deadline = now.instant + patience;
-                self.pending.insert(tag, Pending { errand, timer: deadline, deadline });
+                self.pending.insert(tag, Pending { errand, began: now.instant, timer: deadline, deadline });
                 self.timers.insert((deadline, tag));
                 self.run(now, tag, out, |errand, turn| errand.advance(turn));
             }
@@ -206,6 +213,10 @@ impl Core {
     pub fn poll(&mut self, now: Now, out: &mut Vec<Output>) {
         let due: Vec<Tag> = self.timers.range(..=(now.instant, Tag(u64::MAX))).map(|(_, tag)| *tag).collect();
         for tag in due {
+            if now.instant.since(self.pending[&tag].began) > DOUBT_AFTER && self.next_doubt <= now.instant {
+                self.next_doubt = now.instant + DOUBT_AFTER;
+                out.push(Output::LayoutOutdated);
+            }
             if self.pending[&tag].deadline <= now.instant {
                 self.run(now, tag, out, |errand, turn| Some(Err(errand.give_up(turn))));
             } else {

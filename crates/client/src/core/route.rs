@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use keel_machine::Instant;
-use keel_proof::{Committee, Directory, Placement, ServerId, SiteId};
+use keel_proof::{Committee, Directory, Placement, RingId, ServerId, SiteId};
 
 use super::knowledge::Servers;
 use super::lateness::Slack;
@@ -62,9 +62,14 @@ impl Route {
             let attest = if fresh { to_members[committee.quorum() - 1] } else { Duration::ZERO };
             let least = 2 * directory.delay(from, site) + attest;
             let stop = |server| Stop::new(server, least, to_members[0]);
-            route
-                .stops
-                .extend(servers_at(site, &placements[&site], committee, site == from).into_iter().map(stop));
+            let mut servers = servers_at(site, &placements[&site], committee, site == from);
+            // Every server holds the catalog, which is how a client finds rings that have moved altogether.
+            if committee.ring == RingId::CATALOG {
+                let primaries = directory.primaries().filter(|server| server.site == site);
+                let spare = primaries.map(|server| server.id).find(|id| committee.member(*id).is_err());
+                servers.extend(spare);
+            }
+            route.stops.extend(servers.into_iter().map(stop));
             if site == from {
                 route.local = route.stops.len();
             }

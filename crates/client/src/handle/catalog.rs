@@ -3,17 +3,21 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use keel_proof::catalog::{self, Fact, Project, Record};
 use keel_proof::limits::PAGE_ITEMS;
 use keel_proof::{Answer, Condition, Epoch, Hash, Invalid, Key, Listed, Outcome, ProjectId, RingId};
-use keel_proof::{SiteId, Version, VersionNumber};
+use keel_proof::{SiteId, Succession, Version, VersionNumber};
 
 use super::{Client, Pick, User};
 use crate::driver::lock;
 use crate::{Certified, Error, Recency};
+
+/// Enough to dial and ask a few servers. Nothing that needs the layout should hang on the catalog.
+const LAYOUT_PATIENCE: Duration = Duration::from_secs(3);
 
 /// Verified records by path, each with its version.
 #[derive(Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -50,6 +54,16 @@ impl Records {
 }
 
 impl Client {
+    /// How the catalog's members came to be who they are, as far as this client knows.
+    pub fn catalog_successions(&self) -> Vec<Succession> {
+        self.driver().knowledge(|knowledge| knowledge.ring(RingId::CATALOG).lineage.since(Epoch(0)).to_vec())
+    }
+
+    /// Takes in changes of a ring's members that were learnt some other way.
+    pub fn follow(&self, ring: RingId, successions: &[Succession]) -> Result<(), Invalid> {
+        self.driver().knowledge(|knowledge| knowledge.follow(ring, successions))
+    }
+
     /// Any copy of the catalog can show that a project exists. Only a fresh one can show that it does not.
     pub async fn project(&self, name: &str) -> Result<Project, Error> {
         for recency in [Recency::NEVER_BACKWARD, Recency::Fresh] {
@@ -64,7 +78,7 @@ impl Client {
     }
 
     pub async fn projects(&self, recency: Recency) -> Result<Vec<Project>, Error> {
-        let records = self.records_under(catalog::project_key("").path, recency).await?;
+        let records = self.visitor().records_under(catalog::project_key("").path, recency).await?;
         let projects = records.all().filter_map(|record| match record {
             Record::Project(project) => Some(project.clone()),
             _ => None,
@@ -74,7 +88,7 @@ impl Client {
 
     /// Everyone whom the administrators have enrolled.
     pub async fn users(&self, recency: Recency) -> Result<Vec<catalog::User>, Error> {
-        let records = self.records_under(catalog::USERS.into(), recency).await?;
+        let records = self.visitor().records_under(catalog::USERS.into(), recency).await?;
         let users = records.all().filter_map(|record| match record {
             Record::User(user) => Some(user.clone()),
             _ => None,
@@ -84,11 +98,18 @@ impl Client {
 
     /// Reads which sites, servers and rings there are now. It is done for you when one is unknown.
     pub async fn refresh_layout(&self) -> Result<(), Error> {
-        let mut records = Box::pin(self.records_under(catalog::LAYOUT.into(), Recency::Fresh)).await;
-        if records.is_err() {
-            records = Box::pin(self.records_under(catalog::LAYOUT.into(), Recency::NEVER_BACKWARD)).await;
-        }
-        records.map(|records| self.learn(records))
+        Box::pin(self.read_layout(Recency::Fresh)).await.map(drop)
+    }
+
+    /// Settles for any copy if it must, and says whether it got one as recent as was wanted.
+    pub(super) async fn read_layout(&self, wanted: Recency) -> Result<bool, Error> {
+        let brief = self.visitor().with_patience(LAYOUT_PATIENCE);
+        let (records, recent) = match brief.records_under(catalog::LAYOUT.into(), wanted).await {
+            Ok(records) => (records, true),
+            Err(_) => (brief.records_under(catalog::LAYOUT.into(), Recency::NEVER_BACKWARD).await?, false),
+        };
+        self.learn(records);
+        Ok(recent)
     }
 
     pub(crate) fn records(&self) -> Records {
@@ -110,20 +131,6 @@ impl Client {
         }
     }
 
-    async fn records_under(&self, prefix: String, recency: Recency) -> Result<Records, Error> {
-        let (visitor, prefix) = (self.visitor(), Key::new(ProjectId::CATALOG, prefix));
-        let (mut records, mut from) = (Records::default(), Some(String::new()));
-        while let Some(start) = from {
-            let page = visitor.list(&prefix, &start, None, PAGE_ITEMS, recency).await?.value;
-            records.merge(Records::of(page.items.iter().filter_map(|item| match item {
-                Listed::File { version, .. } => Some(version),
-                Listed::Folder { .. } => None,
-            })));
-            from = page.next;
-        }
-        Ok(records)
-    }
-
     fn visitor(&self) -> User {
         User { client: self.clone(), session: self.0.visitor.clone(), patience: None }
     }
@@ -142,6 +149,9 @@ impl User {
     /// Claims the name in the catalog, and then founds the project in its ring. If it was cut short
     /// between the two, calling it again finishes the job.
     pub async fn create_project(&self, name: &str, home: SiteId, faults: u8) -> Result<Project, Error> {
+        if self.client.directory().rings_for(home, faults).is_empty() {
+            self.client.refresh_layout().await?;
+        }
         let rings = self.client.directory().rings_for(home, faults);
         let pick = usize::from(Hash::of_bytes(name.as_bytes()).0[0]).checked_rem(rings.len());
         let none = Error::Invalid(Invalid::Malformed("no ring has that home and that number of faults"));
@@ -168,17 +178,40 @@ impl User {
         if (project.owner, project.home, project.faults) != (self.key(), home, faults) {
             return Err(Error::NameTaken(project.name));
         }
-        for op in self.fact(key, found).into_imports() {
-            self.submit(&self.prepare(Key::new(project.id, ""), op)?).await?.saved()?;
-        }
+        self.import(self.fact(key, found), Key::new(project.id, "")).await?;
         Ok(project)
     }
 
+    /// The catalog's record at this key, with its proof.
+    pub async fn prove(&self, key: Key, recency: Recency) -> Result<Fact, Error> {
+        let found = self.stat(&key, Pick::Latest, recency).await?;
+        Ok(self.fact(key, found))
+    }
+
+    /// Brings a record of the catalog into the ring that holds `into`.
+    pub async fn import(&self, fact: Fact, into: Key) -> Result<(), Error> {
+        for op in fact.into_imports() {
+            self.submit(&self.prepare(into.clone(), op)?).await?.saved()?;
+        }
+        Ok(())
+    }
+
+    async fn records_under(&self, prefix: String, recency: Recency) -> Result<Records, Error> {
+        let prefix = Key::new(ProjectId::CATALOG, prefix);
+        let (mut records, mut from) = (Records::default(), Some(String::new()));
+        while let Some(start) = from {
+            let page = self.list(&prefix, &start, None, PAGE_ITEMS, recency).await?.value;
+            records.merge(Records::of(page.items.iter().filter_map(|item| match item {
+                Listed::File { version, .. } => Some(version),
+                Listed::Folder { .. } => None,
+            })));
+            from = page.next;
+        }
+        Ok(records)
+    }
+
     fn fact(&self, key: Key, found: Certified<Option<Version>>) -> Fact {
-        let successions = self
-            .client
-            .driver()
-            .knowledge(|knowledge| knowledge.ring(RingId::CATALOG).lineage.since(Epoch(0)).to_vec());
+        let successions = self.client.catalog_successions();
         let answer = Answer { successions, certificate: found.certificate.into_inner(), proof: found.proof };
         Fact { path: key.path, answer }
     }

@@ -1,6 +1,7 @@
 //! What programs hold: a [`Client`] for the connections, and a [`User`] for each person behind it.
 
 mod catalog;
+mod confirmation;
 mod content;
 mod reads;
 mod updates;
@@ -11,13 +12,14 @@ use std::sync::{Arc, Mutex, Weak};
 use std::time::Duration;
 
 use keel_net::Endpoint;
-use keel_proof::{Directory, Key, PublicKey, SecretKey, ServerId, SiteId, Verifier};
+use keel_proof::{Directory, Key, ProjectId, PublicKey, SecretKey, ServerId, SiteId, Verifier};
 use tokio::sync::Notify;
 
 use crate::Error;
 use crate::core::{Core, Done, Operation, Session};
 use crate::driver::Driver;
 pub(crate) use catalog::Records;
+use confirmation::Confirmation;
 pub use content::Staged;
 pub use reads::{File, Page, Pick, WHOLE};
 
@@ -34,6 +36,7 @@ struct Shared {
     /// Reads the catalog, which is open to any key.
     visitor: Session,
     records: Mutex<Records>,
+    confirmation: Confirmation,
     next_nonce: AtomicU64,
     kept_warm: AtomicBool,
 }
@@ -59,6 +62,7 @@ impl Client {
             driver: Driver::spawn(core, endpoint, Arc::clone(&layout_outdated)),
             visitor,
             records: Mutex::default(),
+            confirmation: Confirmation::default(),
             next_nonce: AtomicU64::new(u64::from_le_bytes(first_nonce)),
             kept_warm: AtomicBool::new(false),
         });
@@ -79,6 +83,7 @@ impl Client {
             directory.rings.keys().flat_map(|ring| knowledge.likely_servers(*ring)).collect()
         });
         let _ = tokio::time::timeout(LONGEST_WARMING, self.driver().warm(&servers)).await;
+        self.confirm_epochs_early().await;
     }
 
     pub fn directory(&self) -> Arc<Directory> {
@@ -142,6 +147,9 @@ impl User {
     /// Runs an operation of the core on this key's ring, looking the ring up first if it is new to us.
     async fn run(&self, key: &Key, operation: Operation, usual_patience: Duration) -> Result<Done, Error> {
         let driver = self.client.driver();
+        if key.project != ProjectId::CATALOG {
+            self.client.confirm_epochs().await;
+        }
         if driver.knowledge(|knowledge| knowledge.ring_of(key)).is_err() {
             self.client.refresh_layout().await?;
         }

@@ -4,14 +4,14 @@
 //! never undone, and any others that do not answer.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
 use futures_util::future::join_all;
-use keel_admin::{Operator, Recovery};
+use keel_admin::Operator;
 use keel_client::Recency;
-use keel_proof::{RingId, Role, ServerId, SiteId};
+use keel_proof::{RingId, Role, ServerId};
+use tokio::time::timeout;
 
 use super::new_client;
 use crate::plan::{Plan, Project};
@@ -53,7 +53,7 @@ async fn without_quorum(plan: &Plan, site: usize, patience: Duration) -> Vec<Rin
 }
 
 async fn recover(plan: &Plan, site: usize) -> Vec<String> {
-    let operator = Operator::new(Arc::clone(&plan.directory), SiteId(site as u16));
+    let operator = Operator::remote(new_client(plan, site).user(plan.setup.administrator()));
     let survey = operator.survey().await;
     let is_lost = |id: ServerId| {
         let mut lasting = plan.faults.iter().filter(|fault| fault.until.is_none() && !fault.changes_disk());
@@ -62,18 +62,17 @@ async fn recover(plan: &Plan, site: usize) -> Vec<String> {
     let lost = plan.servers.iter().filter(|seat| seat.role == Role::Primary && is_lost(seat.id));
     let (lost, names): (Vec<ServerId>, Vec<&str>) = lost.map(|seat| (seat.id, seat.name.as_str())).unzip();
 
-    let administrators = vec![plan.setup.administrator()];
-    let carry_out = async |recovery: Result<Recovery, keel_admin::Error>| {
-        let recovery = recovery?;
-        operator.recover(&administrators, &recovery).await.map(|_| recovery.next.ring.to_string())
-    };
-    let (mut recovered, mut remarks) = (Vec::new(), Vec::new());
-    for outcome in join_all(operator.plan_recovery(&survey, &lost).into_iter().map(carry_out)).await {
-        match outcome {
-            Ok(ring) => recovered.push(ring),
-            Err(error) => remarks.push(format!("a recovery failed: {error}")),
-        }
+    let (mut plans, mut failures) = (Vec::new(), Vec::new());
+    for planned in operator.plan_recovery(&survey, &lost).into_values() {
+        planned.map_or_else(|error| failures.push(error), |plan| plans.push(plan));
     }
+    let (administrators, mut recovered) = (vec![plan.setup.administrator()], Vec::new());
+    // What is still copying by then shows as a ring without a quorum, or as a failed audit.
+    let outcomes = timeout(COPY_PATIENCE, operator.recover(&administrators, &plans, |_| {})).await;
+    for outcome in outcomes.unwrap_or(Ok(Vec::new())).unwrap_or_else(|error| vec![Err(error)]) {
+        outcome.map_or_else(|error| failures.push(error), |head| recovered.push(head.ring.to_string()));
+    }
+    let mut remarks: Vec<_> = failures.iter().map(|error| format!("a recovery failed: {error}")).collect();
     let (names, recovered) = (names.join(", "), recovered.join(", "));
     remarks.insert(
         0,

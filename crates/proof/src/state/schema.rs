@@ -34,6 +34,8 @@ pub enum Note {
     Rekeys(ServerId),
     /// How many owners a project has.
     Owners(ProjectId),
+    /// When a server last said that it was ready to join, and with what key.
+    Joiner(ServerId),
 }
 
 pub(super) fn section(project: ProjectId, part: Part) -> [u8; 18] {

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use keel_machine::{Action, Event, Instant, Part, Snapshot};
 use keel_proof::map::MissingNode;
-use keel_proof::{Certificate, Epoch, Hash, Height, Invalid, Quorum, ServerId, Verified};
+use keel_proof::{Certificate, Epoch, Hash, Height, Invalid, Phase, Quorum, ServerId, Verified};
 use keel_wire::ring::{Parcel, Standing, ToMember};
 
 use super::Seat;
@@ -73,6 +73,12 @@ impl CatchUp {
         }
     }
 
+    /// For when a recovery cuts the chain here: whatever was certified above is lost.
+    pub fn give_up_above(&mut self, height: Height) {
+        self.goal.take_if(|goal| goal.head.height > height);
+        self.best.take_if(|best| best.head.height > height);
+    }
+
     pub fn best(&self) -> Option<&Verified<Certificate>> {
         self.best.as_ref()
     }
@@ -124,8 +130,10 @@ impl Seat {
     }
 
     fn inquire_of_those_ahead(&mut self, step: &mut Step) {
-        let ahead = self.peers.ahead_of(step.instant(), self.term.committee.epoch, self.highest_certified());
-        if !ahead.is_empty() && self.wants_a_seat() && self.catch_up.next_inquiry <= step.instant() {
+        // Without a seat only a later epoch matters: a wiped server may have a seat in it.
+        let certified = if self.wants_a_seat() { self.highest_certified() } else { Height(u64::MAX) };
+        let ahead = self.peers.ahead_of(step.instant(), self.term.committee.epoch, certified);
+        if !ahead.is_empty() && self.catch_up.next_inquiry <= step.instant() {
             self.catch_up.next_inquiry = step.instant() + INQUIRY_SPACING;
             self.catch_up.inquiries += 1;
             self.send(
@@ -169,8 +177,11 @@ impl Seat {
         }
         self.follow(step, &standing.successions)?;
         self.look_for_lost_votes(step, epoch, &standing);
-        for quorum in standing.certificate.map(|certificate| certificate.0).into_iter().chain(standing.lock) {
-            self.learn_unverified(step, quorum)?;
+        for quorum in standing.certificate.iter().map(|certificate| &certificate.0).chain(&standing.lock) {
+            self.learn_unverified(step, Arc::clone(quorum))?;
+        }
+        if let Some(certificate) = standing.certificate.filter(|it| it.phase == Phase::Commit) {
+            self.consider_departing(step, &certificate.head);
         }
         self.rejoin.answered(from, standing.nonce);
         self.tick_rejoin(step);
@@ -328,7 +339,7 @@ impl Seat {
         if self.catch_up.copying.is_none_or(|due| due <= step.instant()) {
             self.catch_up.copying = Some(step.instant() + COPY_REPEAT);
             let behind = Event::Behind { lineage: self.lineage.clone(), damaged: self.catch_up.damaged };
-            step.out.push(Action::Tell(Part::Tree, behind));
+            step.out.extend([Part::Tree, Part::Depot].map(|part| Action::Tell(part, behind.clone())));
         }
     }
 

@@ -6,7 +6,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use keel_machine::{Action, Event, Part};
-use keel_proof::{Answer, Block, Certificate, Height, Invalid, Query, RequestKey, Succession, Verified};
+use keel_proof::{
+    Answer, Block, Certificate, Head, Height, Invalid, Query, RequestKey, Succession, Verified,
+};
 use keel_wire::reply::Reply;
 use keel_wire::ring::Vote;
 
@@ -25,7 +27,10 @@ impl Seat {
         certificate: Verified<Certificate>,
         logged: bool,
     ) {
-        if certificate.head.height <= self.chain.height() {
+        let Head { epoch, height, .. } = certificate.head;
+        let lost =
+            self.lineage.since(epoch).iter().filter_map(Succession::cut).any(|cut| cut.height < height);
+        if height <= self.chain.height() || lost {
             return;
         }
         if self.chain.holds(&certificate.head.hash()) {
@@ -63,6 +68,7 @@ impl Seat {
             self.follow(step, &[handover]).expect("we executed this handover, and verified its certificate");
         }
         for held in &finals {
+            self.membership.count(held);
             step.throughput.count(step.now.instant, held.executed.outcomes.len(), held.content_bytes);
             for (request, _) in &held.executed.outcomes {
                 self.settle(step, *request);
@@ -144,7 +150,10 @@ impl Seat {
         let (led, start) = (self.term.leader() == self.me, Tip::from(last.last_head()));
         let ended = std::mem::replace(&mut self.term, Term::new(Arc::clone(self.lineage.committee()), start));
         self.watch.epoch_began();
-        self.joining = self.joining.take().filter(|_| !self.is_member());
+        if let Some(cut) = last.cut() {
+            self.catch_up.give_up_above(cut.height);
+            self.rejoin.expect_no_more_than(cut.height);
+        }
         // A leaver stays a guest for a moment, to see the ring go on without it.
         ended
             .committee

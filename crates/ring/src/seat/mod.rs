@@ -8,6 +8,7 @@ mod certify;
 mod evidence;
 mod execute;
 mod intake;
+mod membership;
 mod obey;
 mod propose;
 mod rejoin;
@@ -29,14 +30,15 @@ use std::sync::Arc;
 
 use keel_machine::{Action, Instant, Peer, Snapshot, Ticket};
 use keel_proof::{Claim, Committee, Epoch, Hash, Height, Invalid, Lineage, Position, Quorum, RingId, Seal};
-use keel_proof::{Evidence, Mandate, Role, ServerId, Verified, View};
-use keel_rules::Rules;
+use keel_proof::{Evidence, Role, ServerId, Verified, View};
+use keel_rules::{Executed, Rules};
 use keel_wire::ring::{Progress, ToMember, ToRing, Vote};
 use keel_wire::{Message, Tag};
 
 use self::bench::Bench;
 use self::catch_up::CatchUp;
 use self::chain::Chain;
+use self::membership::Membership;
 use self::orphans::Orphans;
 use self::peers::Peers;
 use self::pool::Pool;
@@ -72,8 +74,7 @@ pub(crate) struct Seat {
     rejoin: Rejoin,
     /// Since this process started.
     has_voted: bool,
-    /// The mandate that gives us a seat, until we have it.
-    joining: Option<Mandate>,
+    membership: Membership,
     evidence: BTreeMap<ServerId, Verified<Evidence>>,
 }
 
@@ -138,8 +139,7 @@ impl Term {
 impl Seat {
     pub fn new(step: &mut Step, lineage: Lineage, snapshot: Option<&Snapshot>) -> Self {
         let committee = Arc::clone(lineage.committee());
-        let founders = lineage.committee_at(Epoch(0)).expect("a lineage starts with its founders");
-        let genesis = rules(step, founders).genesis(step.context.disk.nodes(committee.ring));
+        let genesis = genesis(step, &lineage);
         let last_head =
             lineage.since(Epoch(0)).last().map_or(&genesis.head, |succession| succession.last_head());
         let mut seat = Self {
@@ -157,7 +157,7 @@ impl Seat {
             catch_up: CatchUp::default(),
             rejoin: Rejoin::new(step),
             has_voted: false,
-            joining: None,
+            membership: Membership::default(),
             evidence: BTreeMap::new(),
         };
         if let Some(snapshot) = snapshot {
@@ -254,6 +254,7 @@ impl Seat {
     /// `stalled` says that this server itself has just been unable to run.
     pub fn tick(&mut self, step: &mut Step, stalled: bool) {
         self.tick_rejoin(step);
+        self.tick_membership(step);
         self.tick_catch_up(step);
         self.tick_intake(step);
         self.tick_evidence(step);
@@ -269,7 +270,7 @@ impl Seat {
             epoch: self.term.committee.epoch,
             view: self.term.view(),
             certified: self.chain.height(),
-            fit: self.may_vote(step) && !self.catch_up.is_copying(),
+            fit: self.may_vote(step) && !self.catch_up.is_copying() && !self.membership.stopping,
         }
     }
 
@@ -316,6 +317,11 @@ impl Seat {
     fn broadcast(&self, step: &mut Step, message: ToMember) {
         step.out.push(Action::Broadcast(self.others().collect(), self.envelope(message)));
     }
+}
+
+fn genesis(step: &Step, lineage: &Lineage) -> Executed {
+    let founders = lineage.committee_at(Epoch(0)).expect("a lineage starts with its founders");
+    rules(step, founders).genesis(step.context.disk.nodes(founders.ring))
 }
 
 fn rules(step: &Step, committee: &Arc<Committee>) -> Rules {

@@ -1,22 +1,18 @@
 //! The administrators' mandates.
 //!
 //! - *Seat.* A server that is to join follows the ring as a guest, copies its data, and only then asks
-//!   for the handover.
+//!   for the handover: see `membership`.
 //! - *Fence.* A member stops voting in this epoch for good, and says so once that is synced. Whatever was
 //!   ever saved is then at or below the highest head that the fenced members have kept.
 //! - *Recover.* The next epoch builds on the head that the administrators name.
 
-use std::time::Duration;
+use std::sync::Arc;
 
-use keel_proof::{Command, Epoch, Invalid, Op, Succession, Verified};
+use keel_proof::{Command, Epoch, Invalid, Quorum, Succession, Verified};
 use keel_wire::admin::{Activity, Instruction, SeatReport};
-use keel_wire::ring::ToMember;
 
 use super::Seat;
 use crate::step::Step;
-
-/// A joiner asks for its seat only while its state is at most this old.
-const JOINER_LAG: Duration = Duration::from_secs(3);
 
 impl Seat {
     pub fn obey(&mut self, step: &mut Step, instruction: Instruction) -> Result<(), Invalid> {
@@ -28,14 +24,28 @@ impl Seat {
         }
         self.follow(step, &successions)?;
         match command {
-            Command::Seat(seating) if seating.ring == self.ring() && seating.joiner == self.me => {
-                self.joining = (step.now.time <= seating.expires && !self.is_member()).then_some(mandate);
+            Command::Seat(seating) if seating.joiners().any(|joiner| joiner.server == self.me) => {
+                if seating.applies_to(&self.term.committee, step.now.time) {
+                    self.begin_joining(step, mandate);
+                }
             }
             Command::Fence { ring, epoch } if ring == self.ring() => self.fence(step, epoch),
             Command::Recover { .. } => self.follow(step, &[Succession::Recovery(Box::new(mandate))])?,
             _ => return Err(Invalid::Malformed("the mandate is not for this server and ring")),
         }
-        prepared.map_or(Ok(()), |prepared| self.learn_unverified(step, prepared))
+        prepared.map_or(Ok(()), |prepared| self.seek(step, prepared))
+    }
+
+    /// A fenced member needs its lock only to know what to fetch. The blocks of a higher one may have been
+    /// lost with the others, and must not keep it from the head that the administrators have chosen.
+    fn seek(&mut self, step: &mut Step, prepared: Arc<Quorum>) -> Result<(), Invalid> {
+        if self.term.promise.fenced && prepared.head.epoch == self.term.committee.epoch {
+            let prepared = step.context.verifier.quorum(&self.term.committee, prepared)?;
+            self.catch_up.give_up_above(prepared.head.height);
+            self.learn(step, &prepared);
+            self.term.lock = Some(prepared);
+        }
+        Ok(())
     }
 
     fn fence(&mut self, step: &mut Step, epoch: Epoch) {
@@ -47,21 +57,10 @@ impl Seat {
         }
     }
 
-    pub(super) fn ask_to_join(&mut self, step: &mut Step) {
-        let Some(mandate) = self.joining.clone() else { return };
-        // Asking is what makes the members send a guest their pulses.
-        self.broadcast(step, ToMember::Inquire { nonce: Default::default() });
-        if step.now.time.since(self.chain.last().head.time) <= JOINER_LAG && !self.catch_up.is_copying() {
-            step.rare(self.ring(), "asked to join");
-            let (epoch, voting) = (self.term.committee.epoch, step.sealer.key().public());
-            self.ask_for_epoch(step, Op::Join { mandate: Box::new(mandate), epoch, voting });
-        }
-    }
-
     pub fn report(&self, step: &Step) -> SeatReport {
         let activity = if self.term.promise.fenced && step.sealer.is_synced(self.term.fence_sync) {
             Activity::Fenced
-        } else if !self.is_member() && self.joining.is_none() {
+        } else if !self.wants_a_seat() {
             Activity::Retired
         } else if self.catch_up.is_copying() {
             Activity::Copying
@@ -80,16 +79,7 @@ impl Seat {
             evidence: self.evidence.values().cloned().map(Verified::into_inner).collect(),
             view: self.term.view(),
             activity,
+            stocktaking: self.membership.stocktaking,
         }
-    }
-
-    /// Whether we have left this ring under the key that we still hold, and it has gone on without us.
-    pub fn has_left_under_this_key(&self, step: &Step) -> bool {
-        let gone_on = self.peers.ahead_of(step.instant(), self.term.committee.epoch, self.term.start.height);
-        !self.is_member() && gone_on.len() > self.term.committee.faults() && self.sat_under_this_key(step)
-    }
-
-    pub fn wants_a_seat(&self) -> bool {
-        self.is_member() || self.joining.is_some()
     }
 }

@@ -73,6 +73,12 @@ impl Rejoin {
         }
     }
 
+    pub fn expect_no_more_than(&mut self, most: Height) {
+        if let Stage::CatchingUp(height) = &mut self.stage {
+            *height = most.min(*height);
+        }
+    }
+
     /// Whether our log accounts for this claim of ours.
     fn remembers(&self, epoch: Epoch, claim: Claim) -> bool {
         let Some(HighWater { promise, lock }) = self.high_water else { return false };
@@ -107,6 +113,7 @@ impl Seat {
                 SeatRecord::Quorum(quorum) => _ = self.learn_unverified(step, quorum),
                 SeatRecord::Succession(succession) => _ = self.follow(step, &[succession]),
                 SeatRecord::Evidence(evidence) => _ = self.on_evidence(step, *evidence),
+                SeatRecord::Joining(mandate) => self.membership.joining = Some(*mandate),
             }
         }
         let epoch = self.term.committee.epoch;
@@ -152,9 +159,9 @@ impl Seat {
             self.term.kept.iter().chain(&self.term.lock).map(|lock| SeatRecord::Quorum(Arc::clone(lock)));
         let evidence =
             self.evidence.values().map(|proof| SeatRecord::Evidence(Box::new(proof.clone().into_inner())));
-        for record in
-            successions.chain(blocks.into_iter().map(SeatRecord::Block)).chain(locks).chain(evidence)
-        {
+        let joining = self.membership.joining.clone().map(|mandate| SeatRecord::Joining(Box::new(mandate)));
+        let blocks = blocks.into_iter().map(SeatRecord::Block);
+        for record in successions.chain(joining).chain(blocks).chain(locks).chain(evidence) {
             step.log(self.ring(), record);
         }
         self.log_promise(step);

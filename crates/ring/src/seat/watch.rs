@@ -160,8 +160,7 @@ impl Seat {
         self.forget_failures(step);
         if changing_alone {
             self.watch.excuse(now);
-        } else if self.term.leader() == self.me && self.term.promise.tip.is_some() && self.term.lead.is_none()
-        {
+        } else if self.should_resign() {
             step.rare(self.ring(), "resigned");
             self.complain(step, self.term.view().next());
         } else if self.leader_has_failed(step) {
@@ -185,6 +184,12 @@ impl Seat {
         {
             self.watch.failed_leaders = 0;
         }
+    }
+
+    /// A leader that is about to stop goes on proposing until the view has changed.
+    fn should_resign(&self) -> bool {
+        let unable = self.term.lead.is_none() || self.membership.stopping;
+        self.term.leader() == self.me && self.term.promise.tip.is_some() && unable
     }
 
     fn entered_count(&self) -> usize {

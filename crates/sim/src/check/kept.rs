@@ -24,11 +24,12 @@ pub fn saved_chunks(history: &History, call: &Call) -> Vec<ChunkId> {
     hashes.into_iter().map(|hash| ChunkId { project: key.project, hash }).collect()
 }
 
-/// A faulty member counts as having a copy, since it is among the f that may not.
+/// A faulty member counts as having a copy, since it is among the f that may not. All but 2f+1
+/// of the disks `may_lack` it.
 pub fn kept<'a>(
     chunks: &[ChunkId],
     disks: impl Iterator<Item = (ServerId, &'a SimulatedDisk)>,
-    faults: usize,
+    may_lack: usize,
     suspects: &Suspects,
 ) -> Verdict {
     let faulty = |server| suspects.liars.contains(server) || suspects.damaged.contains(server);
@@ -36,7 +37,7 @@ pub fn kept<'a>(
     let lacking =
         disks.iter().filter(|(server, disk)| !faulty(server) && !chunks.iter().all(|id| disk.holds(id)));
     let lacking: Vec<_> = lacking.map(|(server, _)| server).collect();
-    require(lacking.len() <= faults, "saved content is on 2f+1 disks", || {
+    require(lacking.len() <= may_lack, "saved content is on 2f+1 disks", || {
         format!("{lacking:?} lack some of {chunks:?}")
     })
 }

@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use keel_proof::{
-    Ballot, Certificate, Claim, Directory, Epoch, Hash, Head, Height, Lineage, Phase, Position,
+    Ballot, Certificate, Claim, Committee, Directory, Epoch, Hash, Head, Height, Lineage, Phase, Position,
 };
 use keel_proof::{RingId, ServerId, Verifier, View};
 use keel_wire::Message;
@@ -53,6 +53,16 @@ impl Witness {
             parents: BTreeMap::new(),
             lineages,
         }
+    }
+
+    pub fn committee(&self, ring: RingId) -> &Committee {
+        self.lineages[&ring].committee()
+    }
+
+    /// 2f+1, which differs between epochs if a recovery shrank the ring.
+    pub fn quorum_of(&self, head: &Head) -> usize {
+        let lineage = &self.lineages[&head.ring];
+        lineage.committee_at(head.epoch).unwrap_or(lineage.committee()).quorum()
     }
 
     pub fn sent(

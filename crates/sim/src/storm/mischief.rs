@@ -12,7 +12,7 @@ use keel_proof::ServerId;
 use keel_wire::ring::{ToMember, ToRing};
 use keel_wire::{Lane, Message};
 
-use crate::{Backup, Damage, Dice, Node, Sim, Weather};
+use crate::{Backup, Damage, Dice, Node, Sim, Weather, key};
 
 /// The ring makes a server wait twice as long for each new key, so more would outlast the run.
 const LOST_LOGS: u32 = 2;
@@ -45,6 +45,7 @@ enum Kind {
     Damage,
     Attack,
     Twins,
+    Move,
 }
 
 enum Undo {
@@ -66,6 +67,7 @@ impl Mischief {
         ];
         let mut kinds = dice.some(45, all.into_iter().chain([Attack, RollBack, Selective]));
         kinds.push(if sim.shape.twins.is_empty() { dice.pick(&[Crash, Partition]) } else { Twins });
+        kinds.extend(sim.shape.spares.iter().flat_map(|_| [Move; 2]));
         let faulty = sim.shape.twins.iter().map(|twin| (*twin, None)).collect();
         let (lost_logs, backups, undos) = Default::default();
         Self { done: 0, kinds, faulty, lost_logs, backups, undos, dice }
@@ -106,6 +108,7 @@ impl Mischief {
             }
             Kind::Attack => self.attack(sim, victim),
             Kind::Twins => self.split_twins(sim),
+            Kind::Move => self.move_seats(sim),
         };
         self.done += 1;
         let undos: Vec<_> = undos.into_iter().map(|undo| (until + self.dice.millis(0..200), undo)).collect();
@@ -164,6 +167,20 @@ impl Mischief {
         let (lag, victims) = (self.dice.millis(20..600), self.dice.some(60, sim.shape.servers()));
         victims.iter().for_each(|server| sim.slow_disk(*server, lag));
         victims.into_iter().map(Undo::SlowDisk).collect()
+    }
+
+    /// The operator moves the seats at the sites that have a spare. It may fail, or never end.
+    fn move_seats(&mut self, sim: &mut Sim) -> Vec<Undo> {
+        if !sim.is_operating() || self.dice.percent(10) {
+            let mut leavers = sim.members(self.dice.pick(&sim.shape.rings()));
+            leavers.retain(|server| sim.shape.spares.contains(&sim.directory.servers[server].site));
+            sim.tell_of(format_args!("the operator replaces {leavers:?}"));
+            sim.operate(async move |operator| {
+                let moves = operator.plan_replacement(&operator.survey().await, &leavers)?;
+                operator.carry_out(&vec![key("administrator", 0)], &moves, |_| {}).await
+            });
+        }
+        Vec::new()
     }
 
     fn spoil_weather(&mut self, sim: &mut Sim) -> Vec<Undo> {

@@ -64,6 +64,10 @@ fn shape(dice: &mut Dice) -> Shape {
         shape.twins = twins.take(shape.faults).collect();
         shape.twins.dedup();
     }
+    if dice.percent(25) {
+        let sites = dice.shuffled((0..shape.sites() as u16).map(SiteId).collect());
+        shape.spares = sites.into_iter().take(dice.pick(&[1, 1, 2])).collect();
+    }
     shape
 }
 

@@ -102,6 +102,11 @@ impl SimulatedDisk {
                 contents.cache.truncate(CACHED_CHUNKS - 1);
                 contents.cache.push_front((*id, bytes.clone()));
             }
+            Write::Abandon(ring) => {
+                contents.nodes.retain(|(of, _), _| of != ring);
+                contents.checkpoints.remove(ring);
+                contents.heights.remove(ring);
+            }
             Write::Nodes(ring, nodes) => {
                 for (hash, bytes) in nodes {
                     let node = Node::decode(bytes.clone()).ok().filter(|node| node.hash() == *hash);

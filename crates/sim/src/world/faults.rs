@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use keel_adversary::{Attack, Campaign, Tally};
-use keel_machine::{Context, Input, Part, Peer};
+use keel_machine::{Context, Event, Input, Part, Peer};
 use keel_proof::{ServerId, Time};
 use keel_wire::Message;
 
@@ -53,6 +53,13 @@ impl Sim {
         self.tell_of(format_args!("s{server} is killed"));
         self.stop(server, false);
         self.tell_users(server, false);
+    }
+
+    /// As SIGTERM does: it hands over its leaderships, and then exits.
+    pub fn stop_gracefully(&mut self, server: ServerId) {
+        self.tell_of(format_args!("s{server} is asked to stop"));
+        let (host, task) = (server.0 as usize, Task::Input(Part::Ring, Input::Event(Event::Stop)));
+        self.run_task(host, task);
     }
 
     /// Nobody is told, and any unsynced sector may be lost.

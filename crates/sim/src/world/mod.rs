@@ -5,6 +5,7 @@ mod disk;
 mod faults;
 mod host;
 mod network;
+mod operator;
 mod process;
 mod script;
 mod trace;
@@ -23,6 +24,7 @@ pub use disk::Damage;
 pub(crate) use disk::SimulatedDisk;
 pub use faults::Backup;
 pub use network::{Node, Weather};
+pub use operator::{Job, Switchboard};
 pub use trace::Detail;
 
 use crate::check::{self, Suspects, Violation, Witness};
@@ -32,6 +34,7 @@ use crate::{Dice, Shape};
 use agenda::Agenda;
 use host::{Host, Side};
 use network::Network;
+use operator::AtWork;
 use process::{Effect, Task};
 use trace::Trace;
 use user::{Deed, User};
@@ -56,6 +59,7 @@ pub struct Sim {
     /// In order of server, and then the twins.
     hosts: Vec<Host>,
     users: Vec<User>,
+    operator: Option<AtWork>,
     /// The leader of the newest view that each server has begun in each ring.
     leaders: BTreeMap<(RingId, ServerId), ServerId>,
     suspects: Suspects,
@@ -80,6 +84,7 @@ enum Happening {
     Poll {
         user: usize,
     },
+    Operate,
     Link {
         user: usize,
         server: ServerId,
@@ -96,6 +101,7 @@ impl Sim {
         match happening {
             Happening::Task { host, run, task } if run == self.hosts[host].run => self.run_task(host, task),
             Happening::Task { .. } => {}
+            Happening::Operate => self.run_operator(),
             Happening::Arrival { from, side, to, message } => self.deliver(from, side, to, message),
             Happening::Poll { user } => self.run_user(user, |user| {
                 user.next_poll.take_if(|due| *due <= now.instant);
@@ -126,6 +132,9 @@ impl Sim {
                 if let Some(first) = first {
                     self.run_task(first, Task::Input(part, Input::Message(from, message)));
                 }
+            }
+            (Peer::Server(server), _, _, Message::Reply(tag, reply)) if tag >= operator::FIRST_TAG => {
+                self.operator.iter().for_each(|operator| operator.hear(server, tag, reply.clone()));
             }
             (Peer::Server(server), Peer::Client(link), _, Message::Reply(tag, reply)) => {
                 self.run_user(self.user_of(link), |user| {
@@ -200,6 +209,7 @@ impl Sim {
                 );
                 self.leaders.insert((ring, server), leader);
             }
+            Notice::SteppedDown => self.kill(server),
             Notice::FirstVote(ring, _) => {
                 self.say(Detail::Faults, format_args!("s{server} ring {ring}: votes"))
             }

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use keel_client::core::Recency;
+use keel_machine::Disk;
 use keel_proof::catalog::{Fact, Project, Record};
 use keel_proof::content::ChunkId;
 use keel_proof::{Answer, Command, Directory, Key, Op, Order, Outcome, ProjectId, Right, RingId, ServerId};
@@ -39,6 +40,7 @@ impl Sim {
         let mut sim = Self {
             users: (0..=shape.sites()).map(user).collect(),
             hosts,
+            operator: None,
             network: Network::new(dice.fork()),
             witness: Witness::new(&directory),
             projects: Vec::new(),
@@ -62,7 +64,7 @@ impl Sim {
     }
 
     fn found_primaries(&mut self) {
-        for host in self.hosts.iter().filter(|host| (host.server.0 as usize) < self.shape.sites()) {
+        for host in self.hosts.iter().filter(|host| self.shape.primaries().contains(&host.server)) {
             let (mut log, _) = host.disk.open_log();
             log.append(keel_ring::first_record(&key("voting", host.server.0)));
             log.write().and_then(|()| log.sync()).expect("memory does not fail");
@@ -160,6 +162,18 @@ impl Sim {
             .collect()
     }
 
+    /// In the newest epoch that any server has entered.
+    pub fn members(&self, ring: RingId) -> Vec<ServerId> {
+        self.witness.committee(ring).servers().collect()
+    }
+
+    /// Has a user read the catalog's layout, as the real client does before it uses a ring.
+    pub fn confirm_epochs(&mut self, user: usize) {
+        let now = self.clock();
+        self.run_user(user, |user| user.read_layout(now));
+        self.run_until(Duration::from_secs(10), |sim| !sim.users[user].is_reading_layout());
+    }
+
     /// Who most of the members think leads the ring.
     pub fn leader(&self, ring: RingId) -> ServerId {
         let backers =
@@ -167,10 +181,10 @@ impl Sim {
         self.shape.primaries().into_iter().max_by_key(backers).expect("there are primaries")
     }
 
-    /// Whether the server has sent a vote in every ring since that time. Under a lying leader, which may
+    /// Whether the server has sent a vote in each of its rings since then. Under a lying leader, which may
     /// keep its proposals from f members, it is enough to be fit to.
     pub fn has_voted_since(&self, server: ServerId, time: Duration) -> bool {
-        self.directory.rings.keys().all(|ring| {
+        self.directory.rings.keys().filter(|ring| self.members(**ring).contains(&server)).all(|ring| {
             let lately = |last: &BTreeMap<_, Duration>| last.get(&(server, *ring)) >= Some(&time);
             lately(&self.witness.last_votes)
                 || lately(&self.witness.last_fit) && self.is_liar(self.leader(*ring))
@@ -180,6 +194,11 @@ impl Sim {
     /// Whether the server has this chunk synced and sound.
     pub fn holds(&self, server: ServerId, project: ProjectId, hash: keel_proof::Hash) -> bool {
         self.hosts[server.0 as usize].disk.holds(&ChunkId { project, hash })
+    }
+
+    pub fn holds_nothing_of(&self, server: ServerId, project: ProjectId) -> bool {
+        let kept = self.hosts[server.0 as usize].disk.kept_after(None, usize::MAX);
+        kept.iter().all(|(chunk, _)| chunk.project != project)
     }
 
     /// Whether the server has all the content that anyone knows to be saved.
@@ -210,7 +229,10 @@ impl Sim {
     }
 
     pub(super) fn check_kept(&self, call: &Call) -> Verdict {
-        let disks = self.hosts[..self.shape.sites()].iter().map(|host| (host.server, &host.disk));
-        check::kept(&check::saved_chunks(&self.history, call), disks, self.shape.faults, &self.suspects)
+        let Some(Told::Outcome(told)) = call.told() else { return Ok(()) };
+        let primaries = self.shape.primaries();
+        let disks = primaries.iter().map(|server| (*server, &self.hosts[server.0 as usize].disk));
+        let may_lack = primaries.len() - self.witness.quorum_of(&told.certificate.head);
+        check::kept(&check::saved_chunks(&self.history, call), disks, may_lack, &self.suspects)
     }
 }

@@ -5,12 +5,14 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use keel_client::core::{Core, Done, Operation, Output, Prepared, Reading, Session};
+use keel_client::core::{Core, Done, Operation, Output, Prepared, Reading, Recency, Session};
 use keel_client::{Certified, Error};
 use keel_machine::{Instant, Link, Now};
+use keel_proof::catalog::{LAYOUT, Record};
 use keel_proof::content::{Chunk, Need, Walk, split};
 use keel_proof::limits::PAGE_ITEMS;
 use keel_proof::{Blob, Directory, Found, Hash, Key, Metadata, Op, Query, ServerId, SiteId, Verifier};
+use keel_proof::{Listed, ProjectId};
 use keel_wire::tree::Span;
 use keel_wire::{Message, Tag};
 
@@ -29,6 +31,9 @@ pub struct User {
     pub outputs: Vec<Output>,
     pub next_poll: Option<Instant>,
     session: Session,
+    /// Reads the layout, which is no call of the user's.
+    visitor: Session,
+    layout_read: Option<Tag>,
     under_way: BTreeMap<Tag, (CallId, Stage)>,
 }
 
@@ -68,6 +73,8 @@ impl User {
             outputs: Vec::new(),
             next_poll: None,
             session: Session::new(key("user", number), directory.cluster, &link.key),
+            visitor: Session::new(key("link", number), directory.cluster, &link.key),
+            layout_read: None,
             under_way: BTreeMap::new(),
         }
     }
@@ -134,16 +141,51 @@ impl User {
             for output in std::mem::take(&mut self.outputs) {
                 match output {
                     Output::Send(server, message) => deeds.push(Deed::Send(server, message)),
+                    Output::Finished(tag, done) if self.layout_read == Some(tag) => {
+                        self.learn_layout(done.ok())
+                    }
                     Output::Finished(tag, done) => {
                         let (id, stage) = self.under_way.remove(&tag).expect("an operation finishes once");
                         let result = done.map(|done| self.advance(now, id, stage, done)).transpose();
                         deeds.extend(result.map(|result| Deed::End(id, result)));
                     }
-                    Output::LayoutOutdated => unreachable!("every server is in the founding document"),
+                    Output::LayoutOutdated => self.read_layout(now),
                 }
             }
         }
         deeds
+    }
+
+    pub fn read_layout(&mut self, now: Now) {
+        if self.layout_read.is_none() {
+            let prefix = Key::new(ProjectId::CATALOG, LAYOUT);
+            let query = Query::List { prefix, from: String::new(), delimiter: None, limit: PAGE_ITEMS };
+            let read = Operation::Read { query, span: None, recency: Recency::Within(READ_PATIENCE) };
+            self.layout_read =
+                Some(self.core.start(now, &self.visitor, read, READ_PATIENCE, &mut self.outputs));
+        }
+    }
+
+    pub fn is_reading_layout(&self) -> bool {
+        self.layout_read.is_some()
+    }
+
+    fn learn_layout(&mut self, done: Option<Done>) {
+        self.layout_read = None;
+        let Some(Done::Read(Certified { value: Reading { found: Found::Page { items, .. }, .. }, .. })) =
+            done
+        else {
+            return;
+        };
+        let knowledge = self.core.knowledge();
+        let mut directory = Directory::clone(knowledge.directory());
+        for item in items {
+            let Listed::File { version, .. } = item else { continue };
+            Record::from_metadata(&version.metadata).into_iter().for_each(|record| directory.amend(record));
+        }
+        if directory.announcements != knowledge.directory().announcements {
+            knowledge.amend(Arc::new(directory));
+        }
     }
 
     fn advance(&mut self, now: Now, id: CallId, stage: Stage, done: Done) -> Option<Told> {

@@ -14,7 +14,8 @@ use std::time::Duration;
 use keel_machine::{Instant, Snapshot, Ticket};
 use keel_proof::content::ChunkId;
 use keel_proof::state::State;
-use keel_proof::{Blob, Epoch, Hash, Height, Invalid, Lineage, ServerId};
+use keel_proof::{Blob, Epoch, Hash, Head, Height, Invalid, Lineage, ServerId, Succession};
+use keel_wire::admin::Copying;
 use keel_wire::tree::{Tip, ToHolder};
 
 use crate::chain::{epoch_after, progress, verify_tip};
@@ -43,6 +44,7 @@ pub struct Transfer {
     /// A member's content.
     refill: Option<Refill>,
     rounds: u32,
+    began: Instant,
     round_began: Instant,
     stage: Stage,
 }
@@ -67,7 +69,13 @@ impl Transfer {
         let floor = held.map(|held| progress(&held.certificate.head)).unwrap_or_default();
         let stage = ask_for_offers(turn, &sources, &lineage);
         turn.rare("copied a state");
-        Self { sources, lineage, floor, base, refill: None, rounds: 0, round_began: turn.now.instant, stage }
+        let began = turn.now.instant;
+        Self { sources, lineage, floor, base, refill: None, rounds: 0, began, round_began: began, stage }
+    }
+
+    pub fn progress(&self, now: Instant) -> Copying {
+        let bytes = self.refill.as_ref().map_or(0, Refill::bytes_kept);
+        Copying { bytes, millis: now.since(self.began).as_millis() as u64 }
     }
 
     pub fn with_content(self) -> Self {
@@ -109,11 +117,20 @@ impl Transfer {
         let head = &tip.certificate.head;
         let lowest = best.as_ref().map_or(self.floor, |(_, best)| progress(&best.certificate.head));
         // An offer from an epoch that we know to have ended is old, not forged.
-        if progress(head) < lowest || epoch_after(head) < self.lineage.committee().epoch {
+        let ended = epoch_after(head) < self.lineage.committee().epoch;
+        if progress(head) < lowest
+            || ended && !(self.refill.is_some() && leads_to_recovery(&self.lineage, head))
+        {
             return;
         }
         let context = &turn.place.context;
-        match verify_tip(&context.verifier, &self.lineage, tip) {
+        let verified = match self.lineage.committee_at(head.epoch).filter(|_| ended) {
+            Some(signers) => {
+                context.verifier.certificate(signers, tip.certificate).map(|it| (self.lineage.clone(), it))
+            }
+            None => verify_tip(&context.verifier, &self.lineage, tip),
+        };
+        match verified {
             Ok((lineage, certificate)) => {
                 let state = State::stored(certificate.head.root, context.disk.nodes(turn.ring));
                 *best = Some((from, Snapshot { lineage, certificate, state }));
@@ -211,6 +228,12 @@ impl Transfer {
 fn ask_for_offers(turn: &mut Turn, sources: &[ServerId], lineage: &Lineage) -> Stage {
     turn.broadcast(sources.to_vec(), ToHolder::Pin(lineage.committee().epoch));
     Stage::Choosing { silent: sources.to_vec(), best: None }
+}
+
+/// A recovered ring certifies nothing until its new members have copied a state from before the recovery.
+fn leads_to_recovery(lineage: &Lineage, head: &Head) -> bool {
+    let mut cuts = lineage.since(head.epoch).iter().filter_map(Succession::cut);
+    lineage.committee().recovered_from.is_some() && cuts.all(|cut| head.height <= cut.height)
 }
 
 fn root_serial(state: &State) -> Option<u64> {

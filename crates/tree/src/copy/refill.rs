@@ -25,6 +25,7 @@ pub struct Refill {
     queue: VecDeque<(ProjectId, Walk)>,
     pulls: Pulls<Wanted>,
     bytes_in_flight: u64,
+    bytes_kept: u64,
 }
 
 struct Wanted {
@@ -35,7 +36,11 @@ struct Wanted {
 
 impl Refill {
     pub fn new() -> Self {
-        Self { queue: VecDeque::new(), pulls: Pulls::new(Purpose::Copy), bytes_in_flight: 0 }
+        Self { queue: VecDeque::new(), pulls: Pulls::new(Purpose::Copy), bytes_in_flight: 0, bytes_kept: 0 }
+    }
+
+    pub fn bytes_kept(&self) -> u64 {
+        self.bytes_kept
     }
 
     pub fn add(&mut self, contents: Vec<(ProjectId, Content)>) {
@@ -73,6 +78,7 @@ impl Refill {
                 self.queue.push_front((chunk.project, *walk));
             }
         }
+        self.bytes_kept += bytes.len() as u64;
         turn.out.push(Action::Write(Write::Chunk(chunk, bytes)));
     }
 

@@ -21,6 +21,8 @@ const WITNESSES: usize = 3;
 const LAG: Duration = Duration::from_millis(500);
 /// A ring certifies a head every second. With an older one, our usual witnesses may be in league.
 const SUSPECT_AGE: Duration = Duration::from_millis(1500);
+/// With one this old, every member that we know of may have been replaced.
+const ORPHANED_AGE: Duration = Duration::from_secs(3);
 const MEND_REST: Duration = Duration::from_millis(100);
 
 /// Nobody is compared with a parent while we copy from it. So it may not send us to copy again so soon.
@@ -136,6 +138,9 @@ impl Parent {
             }
             let suspect = head.is_none_or(|head| turn.now.time.since(head.time) > SUSPECT_AGE);
             self.compare(turn, lineage, suspect);
+            if head.is_none_or(|head| turn.now.time.since(head.time) > ORPHANED_AGE) {
+                self.ask_a_stranger(turn, lineage);
+            }
         }
         if beat || self.mend && turn.passed(self.mend_rests_until) {
             let mend = std::mem::take(&mut self.mend);
@@ -154,13 +159,27 @@ impl Parent {
         }
         let (usual, rest) = others.split_at(WITNESSES.min(others.len()));
         for group in [usual, if suspect { rest } else { &[] }].into_iter().filter(|group| !group.is_empty()) {
-            let witness = group[self.beats % group.len()];
-            turn.send(witness, ToHolder::Compare(lineage.committee().epoch));
-            if !self.asked.contains(&witness) {
-                self.asked.push(witness);
-            }
+            self.ask(turn, lineage, group[self.beats % group.len()]);
         }
         self.beats += 1;
+    }
+
+    /// Asks the primaries that we do not know as members, in turn, since the ring may have moved to them.
+    fn ask_a_stranger(&mut self, turn: &mut Turn, lineage: &Lineage) {
+        let (context, known) = (&turn.place.context, lineage.committee());
+        let primaries = context.directory.primaries().map(|server| server.id);
+        let strangers: Vec<_> =
+            primaries.filter(|id| *id != context.me && known.member(*id).is_err()).collect();
+        if let Some(turn_of) = self.beats.checked_rem(strangers.len()) {
+            self.ask(turn, lineage, strangers[turn_of]);
+        }
+    }
+
+    fn ask(&mut self, turn: &mut Turn, lineage: &Lineage, witness: ServerId) {
+        turn.send(witness, ToHolder::Compare(lineage.committee().epoch));
+        if !self.asked.contains(&witness) {
+            self.asked.push(witness);
+        }
     }
 
     pub fn on_compared(&mut self, turn: &mut Turn, from: ServerId, tip: Tip, head: Option<&Head>) {

@@ -4,14 +4,14 @@ mod address;
 mod batch;
 mod cat;
 mod cp;
-mod desk;
-mod exit;
+pub mod desk;
+pub mod exit;
 mod log;
 mod ls;
 mod project;
 mod rm;
 mod share;
-mod show;
+pub mod show;
 mod stat;
 mod whoami;
 

@@ -1,0 +1,44 @@
+//! All that a job needs of the world.
+
+use std::time::Duration;
+
+use keel_proof::{Op, ServerId, Time};
+use keel_wire::admin::Instruction;
+use keel_wire::reply::Reply;
+use keel_wire::ring::ToRing;
+use keel_wire::tree::ToTree;
+use keel_wire::{Message, Tag};
+
+pub trait Line {
+    fn now(&self) -> Time;
+
+    /// Asks all at once. Gives the replies in the same order, with `None` for those that did not come soon.
+    fn ask(&self, questions: Vec<(ServerId, Question)>) -> impl Future<Output = Vec<Option<Heard>>>;
+
+    /// Has the catalog carry out an operation that anyone may submit.
+    fn submit(&self, op: Op) -> impl Future<Output = Result<(), keel_client::Error>>;
+
+    fn pause(&self, time: Duration) -> impl Future<Output = ()>;
+}
+
+#[derive(Clone)]
+pub enum Question {
+    Seats,
+    Holdings,
+    Obey(Box<Instruction>),
+}
+
+pub struct Heard {
+    pub reply: Reply,
+    pub took: Duration,
+}
+
+impl Question {
+    pub fn into_message(self, tag: Tag) -> Message {
+        match self {
+            Self::Seats => Message::Ring(ToRing::Survey(tag)),
+            Self::Holdings => Message::Tree(ToTree::Survey(tag)),
+            Self::Obey(instruction) => Message::Ring(ToRing::Obey(tag, instruction)),
+        }
+    }
+}

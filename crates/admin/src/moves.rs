@@ -1,0 +1,167 @@
+//! Seeing a change of members through, until every joiner votes and holds all its ring's content.
+//!
+//! The joiners do the work, and their sources set the pace. This only hands out the mandates, watches, and
+//! tells the catalog of each new epoch.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use futures_util::future::join;
+use keel_proof::{Command, Mandate, RingId, ServerId, Time};
+use keel_wire::admin::{Activity, Copying, Holdings, Instruction};
+
+use crate::{Authority, Error, Line, Move, Operator, RingSurvey, Survey};
+
+const POLL: Duration = Duration::from_millis(500);
+
+/// A member looks for what it lacks twice a minute.
+const SEARCH_PATIENCE: Duration = Duration::from_secs(120);
+
+/// One joiner's, by its own word.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Progress {
+    pub ring: RingId,
+    pub server: ServerId,
+    pub stage: Stage,
+    /// What it has to copy in all.
+    pub bytes: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Stage {
+    Silent,
+    /// It has no mandate yet.
+    Idle,
+    Copying(Copying),
+    CatchingUp,
+    /// It is making sure that it has the content of every version.
+    Checking,
+    /// The content of this many versions.
+    Lacking(u64),
+    AwaitingEpoch,
+    Fenced,
+    Voting,
+}
+
+/// What one ring is to come to.
+pub(crate) struct Goal {
+    pub ring: RingId,
+    pub members: Vec<ServerId>,
+    pub joiners: Vec<ServerId>,
+    pub bytes: u64,
+    /// `None` after a recovery, whose joiners are members already.
+    pub mandate: Option<Mandate>,
+}
+
+impl Progress {
+    /// At the pace of its copy so far.
+    pub fn time_left(&self) -> Option<Duration> {
+        let Stage::Copying(Copying { bytes, millis }) = self.stage else { return None };
+        let left = u128::from(self.bytes.saturating_sub(bytes)) * u128::from(millis);
+        Some(Duration::from_millis(left.checked_div(bytes.into())?.try_into().ok()?))
+    }
+}
+
+impl Survey {
+    pub fn stage(&self, ring: RingId, server: ServerId, holdings: Option<&Holdings>) -> Stage {
+        let surveyed = &self.rings[&ring];
+        let Some(seat) = surveyed.seats.get(&server) else {
+            return if self.voting.contains_key(&server) { Stage::Idle } else { Stage::Silent };
+        };
+        let copy = holdings.and_then(|it| it.rings.iter().find(|held| held.ring == ring)?.copy);
+        match (seat.activity, seat.stocktaking) {
+            (Activity::Retired, _) => Stage::Idle,
+            (Activity::Copying, _) => copy.map_or(Stage::CatchingUp, Stage::Copying),
+            _ if seat.epoch < surveyed.committee().epoch => Stage::CatchingUp,
+            (Activity::Rejoining, _) => Stage::CatchingUp,
+            (Activity::Fenced, _) => Stage::Fenced,
+            (_, None) => Stage::Checking,
+            (_, Some(counted)) if counted.lacking > 0 => Stage::Lacking(counted.lacking),
+            (Activity::AwaitingEpoch, _) => Stage::AwaitingEpoch,
+            (Activity::Voting, _) => Stage::Voting,
+        }
+    }
+}
+
+impl<L: Line> Operator<L> {
+    /// Runs until every move is done, however long that takes, and shows `progress` every joiner as it goes.
+    pub async fn carry_out(
+        &self,
+        authority: &dyn Authority,
+        moves: &[Move],
+        progress: impl FnMut(&[Progress]),
+    ) -> Result<(), Error> {
+        let mandates = self.mandates(authority, moves.iter().map(|it| Command::Seat(it.seating.clone())))?;
+        let goal = |(Move { seating, bytes }, mandate): (&Move, Mandate)| Goal {
+            ring: seating.ring,
+            members: seating.to.iter().map(|sitter| sitter.server).collect(),
+            joiners: seating.joiners().map(|sitter| sitter.server).collect(),
+            bytes: *bytes,
+            mandate: Some(mandate),
+        };
+        self.see_through(&Vec::from_iter(moves.iter().zip(mandates).map(goal)), progress).await
+    }
+
+    pub(crate) async fn see_through(
+        &self,
+        goals: &[Goal],
+        mut show: impl FnMut(&[Progress]),
+    ) -> Result<(), Error> {
+        let joiners = Vec::from_iter(BTreeSet::from_iter(goals.iter().flat_map(|goal| goal.joiners.clone())));
+        let (mut announced, mut lacking_since) = (BTreeMap::new(), None);
+        loop {
+            let (survey, holdings) = join(self.survey(), self.holdings(&joiners)).await;
+            let (mut all, mut reached) = (Vec::new(), true);
+            for goal @ &Goal { ring, bytes, .. } in goals {
+                let progress = goal.joiners.iter().map(|&server| {
+                    let stage = survey.stage(ring, server, holdings.get(&server).map(|(held, _)| held));
+                    Progress { ring, server, stage, bytes }
+                });
+                let progress: Vec<_> = progress.collect();
+                reached &= self.urge(goal, &survey.rings[&ring], &progress).await?;
+                all.extend(progress);
+            }
+            show(&all);
+            // Rings that an earlier run moved are announced too. One that has not begun would refuse all reads.
+            for (id, ring) in survey.rings.iter().filter(|(_, ring)| ring.has_certified()) {
+                let (epoch, catalog) = (ring.committee().epoch, &survey.rings[&RingId::CATALOG]);
+                let open = reached || catalog.has_certified() && catalog.has_quorum(&[]);
+                if open && announced.insert(*id, epoch) != Some(epoch) {
+                    self.announce(ring).await?;
+                }
+            }
+            if reached && self.are_whole(&all, &mut lacking_since)? {
+                return Ok(());
+            }
+            self.line.pause(POLL).await;
+        }
+    }
+
+    /// Hands the mandate to those who need it. Returns whether the ring saves with its new members.
+    async fn urge(&self, goal: &Goal, ring: &RingSurvey, progress: &[Progress]) -> Result<bool, Error> {
+        if ring.committee().servers().eq(goal.members.iter().copied()) {
+            return Ok(ring.has_certified());
+        }
+        // We may only have heard from servers that are behind.
+        let Some(mandate) = &goal.mandate else { return Ok(false) };
+        let applies = mandate.seating().is_some_and(|it| it.applies_to(ring.committee(), self.line.now()));
+        if !applies && ring.has_quorum(&[]) {
+            return Err(Error::Overtaken(goal.ring));
+        }
+        let idle: Vec<_> = progress.iter().filter(|it| it.stage == Stage::Idle).map(|it| it.server).collect();
+        let (mandate, successions) = (mandate.clone(), ring.successions());
+        self.instruct(&idle, &Instruction { ring: goal.ring, mandate, successions, prepared: None }).await?;
+        Ok(false)
+    }
+
+    fn are_whole(&self, all: &[Progress], lacking_since: &mut Option<Time>) -> Result<bool, Error> {
+        for &Progress { ring, server, stage, .. } in all {
+            if let Stage::Lacking(versions) = stage
+                && self.line.now().since(*lacking_since.get_or_insert(self.line.now())) > SEARCH_PATIENCE
+            {
+                return Err(Error::Lacking { ring, server: self.directory.server_name(server), versions });
+            }
+        }
+        Ok(all.iter().all(|progress| progress.stage == Stage::Voting))
+    }
+}

@@ -1,0 +1,184 @@
+//! Choosing which seats to move. A plan changes nothing.
+//!
+//! Between sites the rule is the founding's: a ring sits at the sites nearest its home. Within a site, the
+//! primaries are to hold about the same number of bytes.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use keel_proof::{Directory, RingId, Seating, Server, ServerId, SiteId, Sitter, Time};
+use keel_wire::admin::Activity;
+
+use crate::{Error, Line, Operator, RingSurvey, Survey};
+
+/// A mandate lasts one to two of these, since copying a large ring takes days. It ends on a multiple, so that
+/// a job that is run again asks for the very orders that were signed the first time.
+const MANDATE_PERIOD: Duration = Duration::from_secs(30 * 24 * 3600);
+
+/// An empty ring weighs this many bytes, for the work of agreeing in it.
+const SEAT_WEIGHT: u64 = 1 << 30;
+
+/// Loads that differ by less than this share of the greater are even enough.
+const EVEN_ENOUGH: u64 = 10;
+
+#[derive(Clone, Debug)]
+pub struct Move {
+    pub seating: Seating,
+    /// What each joiner has to copy, by the members' word.
+    pub bytes: u64,
+}
+
+/// The seats as they would be after the moves chosen so far.
+pub(crate) struct Planner<'a> {
+    directory: &'a Directory,
+    survey: &'a Survey,
+    /// These are given no seat.
+    barred: &'a [ServerId],
+    rings: BTreeMap<RingId, Vec<Sitter>>,
+}
+
+impl<L: Line> Operator<L> {
+    /// Moves every seat of these servers, which may be running or gone. A seat stays at its site if it can.
+    pub fn plan_replacement(&self, survey: &Survey, leavers: &[ServerId]) -> Result<Vec<Move>, Error> {
+        let mut planner = Planner::new(&self.directory, survey, leavers);
+        for (&ring, surveyed) in &survey.rings {
+            for leaver in surveyed.committee().members.iter().filter(|it| leavers.contains(&it.server)) {
+                if !surveyed.has_quorum(&[]) {
+                    return Err(Error::NoQuorum(ring));
+                }
+                planner.unseat(ring, leaver.server);
+                let none = || Error::NoJoiner { ring, leaver: self.directory.server_name(leaver.server) };
+                planner.fill(ring, Some(leaver.site)).ok_or_else(none)?;
+            }
+        }
+        Ok(planner.into_moves(self.line.now()))
+    }
+
+    /// Gives rings that a recovery shrank their full size again, brings each as near its home as it can be,
+    /// and evens out each site. The servers in `barred` gain no seat.
+    pub fn plan_rebalance(&self, survey: &Survey, barred: &[ServerId]) -> Vec<Move> {
+        let mut planner = Planner::new(&self.directory, survey, barred);
+        planner.rings.retain(|ring, _| survey.rings[ring].has_quorum(&[]));
+        for ring in Vec::from_iter(planner.rings.keys().copied()) {
+            planner.grow(ring, self.directory.rings[&ring].members.len());
+            while planner.come_nearer(ring).is_some() {}
+        }
+        for site in self.directory.sites.keys() {
+            while planner.even_out(*site).is_some() {}
+        }
+        planner.into_moves(self.line.now())
+    }
+}
+
+impl<'a> Planner<'a> {
+    pub fn new(directory: &'a Directory, survey: &'a Survey, barred: &'a [ServerId]) -> Self {
+        let sitters = |ring: &RingSurvey| {
+            let members = ring.committee().members.iter();
+            members.map(|it| Sitter { server: it.server, site: it.site, identity: it.identity }).collect()
+        };
+        let rings = survey.rings.iter().map(|(id, ring)| (*id, sitters(ring))).collect();
+        Self { directory, survey, barred, rings }
+    }
+
+    /// The home first.
+    pub fn sitters(&self, ring: RingId) -> Vec<Sitter> {
+        let mut sitters = self.rings[&ring].clone();
+        sitters.sort_by_key(|sitter| self.distance(ring, sitter.site));
+        sitters
+    }
+
+    pub fn unseat(&mut self, ring: RingId, server: ServerId) {
+        self.rings.entry(ring).or_default().retain(|sitter| sitter.server != server);
+    }
+
+    /// Adds members until there are `size`, or as many as can be while they number 3f+1.
+    pub fn grow(&mut self, ring: RingId, size: usize) {
+        while self.rings[&ring].len() < size && self.fill(ring, None).is_some() {}
+        let sitters = self.rings.entry(ring).or_default();
+        sitters.truncate(sitters.len().saturating_sub(1) / 3 * 3 + 1);
+    }
+
+    /// Seats the best server at a site where the ring has no member. One that is copying already comes first.
+    fn fill(&mut self, ring: RingId, wanted: Option<SiteId>) -> Option<()> {
+        let taken = |site| self.rings[&ring].iter().any(|sitter| sitter.site == site);
+        let seats = &self.survey.rings[&ring].seats;
+        let idle = |server: &Server| seats.get(&server.id).is_none_or(|it| it.activity == Activity::Retired);
+        let joiner = self.available().filter(|server| !taken(server.site)).min_by_key(|server| {
+            (
+                Some(server.site) != wanted,
+                self.distance(ring, server.site),
+                idle(server),
+                self.load(server.id),
+            )
+        })?;
+        self.seat(ring, joiner);
+        Some(())
+    }
+
+    fn seat(&mut self, ring: RingId, &Server { id: server, site, identity, .. }: &Server) {
+        self.rings.entry(ring).or_default().push(Sitter { server, site, identity });
+    }
+
+    /// Trades the farthest member for one that is nearer, if there is one.
+    fn come_nearer(&mut self, ring: RingId) -> Option<()> {
+        let farthest = self.sitters(ring).pop()?;
+        self.fill(ring, None)?;
+        let joiner = *self.rings[&ring].last()?;
+        let nearer = self.distance(ring, joiner.site) < self.distance(ring, farthest.site);
+        self.unseat(ring, if nearer { farthest.server } else { joiner.server });
+        nearer.then_some(())
+    }
+
+    /// Moves one ring from the site's fullest server to its emptiest: the one that comes nearest to half the
+    /// gap, so that no byte has to move twice.
+    fn even_out(&mut self, site: SiteId) -> Option<()> {
+        let here: Vec<_> = self.available().filter(|server| server.site == site).collect();
+        let fullest = here.iter().max_by_key(|server| self.load(server.id))?.id;
+        let emptiest = here.iter().min_by_key(|server| self.load(server.id))?;
+        let gap = self.load(fullest) - self.load(emptiest.id);
+        let helps =
+            |ring: &RingId| gap > self.load(fullest) / EVEN_ENOUGH && self.weight(*ring) <= gap / 4 * 3;
+        let fit = |ring: &RingId| (self.weight(*ring).abs_diff(gap / 2), Reverse(*ring));
+        let ring = self.rings_of(fullest).filter(helps).min_by_key(fit)?;
+        self.unseat(ring, fullest);
+        self.seat(ring, emptiest);
+        Some(())
+    }
+
+    /// The primaries that answered.
+    fn available(&self) -> impl Iterator<Item = &'a Server> + use<'a> {
+        let Self { directory, survey, barred, .. } = *self;
+        directory.primaries().filter(move |it| survey.voting.contains_key(&it.id) && !barred.contains(&it.id))
+    }
+
+    fn rings_of(&self, server: ServerId) -> impl Iterator<Item = RingId> {
+        let sits = move |sitters: &Vec<Sitter>| sitters.iter().any(|sitter| sitter.server == server);
+        self.rings.iter().filter(move |(_, sitters)| sits(sitters)).map(|(ring, _)| *ring)
+    }
+
+    fn load(&self, server: ServerId) -> u64 {
+        self.rings_of(server).map(|ring| self.weight(ring)).fold(0, u64::saturating_add)
+    }
+
+    fn weight(&self, ring: RingId) -> u64 {
+        self.survey.rings[&ring].bytes().saturating_add(SEAT_WEIGHT)
+    }
+
+    /// From the home that the ring was founded with, which is where its projects' users are.
+    fn distance(&self, ring: RingId, site: SiteId) -> (bool, Duration) {
+        let home = self.directory.rings[&ring].members[0].site;
+        (site != home, self.directory.delay(home, site))
+    }
+
+    fn into_moves(self, now: Time) -> Vec<Move> {
+        let period = MANDATE_PERIOD.as_micros() as u64;
+        let expires = Time((now.0 / period + 2) * period);
+        let planned = self.rings.keys().map(|&ring| {
+            let surveyed = &self.survey.rings[&ring];
+            let (from, to) = (surveyed.committee().servers().collect(), self.sitters(ring));
+            Move { seating: Seating { ring, from, to, expires }, bytes: surveyed.bytes() }
+        });
+        planned.filter(|planned| planned.seating.joiners().next().is_some()).collect()
+    }
+}

@@ -1,0 +1,109 @@
+//! The line to a real cluster.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
+
+use futures_util::future::join_all;
+use keel_client::User;
+use keel_net::{Dialled, LinkError, LinkEvent};
+use keel_proof::{Key, Op, ProjectId, ServerId, Time};
+use keel_wire::reply::Reply;
+use keel_wire::{Lane, Message, Tag};
+use tokio::sync::oneshot;
+
+use crate::{Heard, Line, Operator, Question};
+
+/// Enough for a new connection and an answer from the farthest site.
+const PATIENCE: Duration = Duration::from_secs(3);
+
+pub struct Remote {
+    user: User,
+    links: Mutex<BTreeMap<ServerId, Dialled>>,
+    calls: Arc<Mutex<Calls>>,
+}
+
+#[derive(Default)]
+struct Calls {
+    last: u64,
+    open: BTreeMap<(ServerId, Tag), oneshot::Sender<Reply>>,
+    /// Why each server's link last went down, until it is up again.
+    troubles: BTreeMap<ServerId, LinkError>,
+}
+
+impl Operator<Remote> {
+    /// Works from the directory that the user's client has now. The user need not be enrolled.
+    pub fn remote(user: User) -> Self {
+        Self::new(user.client().directory(), Remote { user, links: Mutex::default(), calls: Arc::default() })
+    }
+
+    pub fn user(&self) -> &User {
+        &self.line.user
+    }
+
+    /// Why a server could not be reached, if its link said.
+    pub fn trouble_with(&self, server: ServerId) -> Option<LinkError> {
+        self.line.calls.lock().expect("no holder panics").troubles.get(&server).cloned()
+    }
+}
+
+impl Remote {
+    async fn call(&self, to: ServerId, question: Question) -> Option<Heard> {
+        let (began, (sender, receiver)) = (Instant::now(), oneshot::channel());
+        let tag = {
+            let mut calls = self.calls.lock().expect("no holder panics");
+            calls.last += 1;
+            let tag = Tag(calls.last);
+            calls.open.insert((to, tag), sender);
+            tag
+        };
+        let sent = self.send(to, &question.into_message(tag));
+        let reply = tokio::time::timeout(if sent { PATIENCE } else { Duration::ZERO }, receiver).await;
+        self.calls.lock().expect("no holder panics").open.remove(&(to, tag));
+        Some(Heard { reply: reply.ok()?.ok()?, took: began.elapsed() })
+    }
+
+    fn send(&self, to: ServerId, message: &Message) -> bool {
+        let (client, calls) = (self.user.client(), Arc::clone(&self.calls));
+        let directory = client.directory();
+        let Some(server) = directory.servers.get(&to) else { return false };
+        let on_event = move |event| {
+            let mut calls = calls.lock().expect("no holder panics");
+            match event {
+                LinkEvent::Message(Message::Reply(tag, reply)) => {
+                    _ = calls.open.remove(&(to, tag)).map(|call| call.send(reply));
+                }
+                LinkEvent::Message(_) | LinkEvent::Down(LinkError::Idle) => {}
+                LinkEvent::Up => _ = calls.troubles.remove(&to),
+                LinkEvent::Down(why) => {
+                    calls.open.retain(|(server, _), _| *server != to);
+                    calls.troubles.insert(to, why);
+                }
+            }
+        };
+        let mut links = self.links.lock().expect("no holder panics");
+        links
+            .entry(to)
+            .or_insert_with(|| client.endpoint().link(server, Lane::Batches, on_event))
+            .send(message)
+    }
+}
+
+impl Line for Remote {
+    fn now(&self) -> Time {
+        keel_net::now()
+    }
+
+    async fn ask(&self, questions: Vec<(ServerId, Question)>) -> Vec<Option<Heard>> {
+        join_all(questions.into_iter().map(|(server, question)| self.call(server, question))).await
+    }
+
+    async fn submit(&self, op: Op) -> Result<(), keel_client::Error> {
+        let request = self.user.prepare(Key::new(ProjectId::CATALOG, ""), op)?;
+        self.user.submit(&request).await?.saved().map(drop)
+    }
+
+    async fn pause(&self, time: Duration) {
+        tokio::time::sleep(time).await;
+    }
+}

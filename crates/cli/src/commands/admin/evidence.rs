@@ -1,0 +1,79 @@
+//! `keel admin evidence`
+
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result};
+use keel_admin::Exhibit;
+use keel_client::Profile;
+use keel_proof::{Directory, Document, Evidence, Roster};
+use serde_json::json;
+
+use super::console::Console;
+use super::{files, words};
+use crate::commands::user::show::Line;
+
+/// Proof that a member signed two different heads at one position.
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Show all that the members have kept.
+    List,
+    /// Write each proof to a file in this folder.
+    Export { folder: PathBuf },
+    /// Check an exported proof, with no network.
+    Check {
+        file: PathBuf,
+        /// The cluster's founding.keel [default: your profile's].
+        #[arg(long, value_name = "FILE")]
+        cluster: Option<PathBuf>,
+    },
+}
+
+pub async fn run(command: &Command, open: impl AsyncFnOnce() -> Result<Console>) -> Result<()> {
+    let folder = match command {
+        Command::Check { file, cluster } => return check(file, cluster.as_deref()),
+        Command::Export { folder } => Some(folder),
+        Command::List => None,
+    };
+    let console = open().await?;
+    let (directory, survey, mut lines) = (console.directory(), console.operator.survey().await, Vec::new());
+    for exhibit in survey.exhibits() {
+        let Evidence { ring, epoch, culprit, .. } = exhibit.evidence;
+        let file = folder.map(|folder| folder.join(format!("ring-{ring}-server-{culprit}.keel")));
+        file.as_ref().map(|file| files::write(file, &exhibit.to_text())).transpose()?;
+        let place = file.as_ref().map(|file| format!(": {}", file.display())).unwrap_or_default();
+        lines.push(Line {
+            text: charge(directory, &exhibit.evidence) + &place,
+            json: json!({ "ring": ring.0, "epoch": epoch.0, "culprit": directory.server_name(culprit), "file": file }),
+        });
+    }
+    if lines.is_empty() {
+        eprintln!("None of the {} primaries that answered has any evidence.", survey.voting.len());
+    }
+    console.desk.show(lines)
+}
+
+fn check(file: &Path, cluster: Option<&Path>) -> Result<()> {
+    let directory = match cluster {
+        Some(cluster) => files::read::<Roster>(cluster)?.open()?,
+        None => Profile::open(Profile::usual_place()?)?.directory().clone(),
+    };
+    let checked = files::read::<Exhibit>(file)?.check(&directory);
+    let evidence = checked.with_context(|| format!("{} proves nothing", file.display()))?;
+    println!("Proven, for cluster {}:\n{}", directory.cluster, charge(&directory, &evidence));
+    Ok(())
+}
+
+fn charge(
+    directory: &Directory,
+    Evidence { ring, epoch, culprit, position, votes, .. }: &Evidence,
+) -> String {
+    format!(
+        "{} signed both {:.8} and {:.8} at height {} of {}, in view {} of epoch {epoch}",
+        directory.server_name(*culprit),
+        votes[0].0,
+        votes[1].0,
+        position.height,
+        words::ring(directory, *ring),
+        position.view,
+    )
+}

@@ -1,0 +1,166 @@
+//! Gathering a threshold of the administrators' signatures.
+//!
+//! A job's orders go into a file in the profile. If the keys at hand are too few, the job waits while that
+//! file travels to the other administrators. The file is named by its orders, so a job that is run again
+//! finds the signatures that it already has.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use borsh::{BorshDeserialize, BorshSerialize};
+use keel_admin::{Authority, Error};
+use keel_client::Profile;
+use keel_proof::catalog::Record;
+use keel_proof::{Administrators, Command, Directory, Document, Hash, Order, SecretKey, Verifier};
+
+use super::console::Signing;
+use super::{files, words};
+
+const FOLDER: &str = "orders";
+const POLL: Duration = Duration::from_millis(200);
+
+/// Make an administrator's key, or show it if it exists. Prints the public half.
+#[derive(clap::Args)]
+pub struct Keygen {
+    /// Keep it in this file, for --key, and not in your profile.
+    file: Option<PathBuf>,
+}
+
+/// Show the orders in a file, and add your signature to them. It needs no network.
+#[derive(clap::Args)]
+pub struct Sign {
+    file: PathBuf,
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+struct Orders(Vec<Order>);
+
+impl Document for Orders {
+    const KIND: &'static str = "orders";
+    const FORMAT: u32 = 1;
+}
+
+pub struct Keyring {
+    keys: Vec<SecretKey>,
+    directory: Arc<Directory>,
+    folder: PathBuf,
+}
+
+pub fn keygen(args: &Keygen) -> Result<()> {
+    let key = match &args.file {
+        None => Profile::key_in(&Profile::usual_place()?)?,
+        Some(file) => {
+            if !file.exists() {
+                files::write(file, &format!("{}\n", Hash(keel_net::random_key().seed())))?;
+            }
+            read_key(file)?
+        }
+    };
+    println!("{}", key.public());
+    Ok(())
+}
+
+pub fn sign(args: &Sign, signing: &Signing) -> Result<()> {
+    let profile = Profile::open(Profile::usual_place()?)?;
+    let keyring = Keyring::open(&profile, Arc::new(profile.directory().clone()), &signing.keys)?;
+    let Orders(mut orders) = files::read(&args.file)?;
+    for order in &orders {
+        ensure!(
+            order.cluster == keyring.directory.cluster,
+            "these orders are for another cluster than yours"
+        );
+        println!("{}", words::command(&keyring.directory, &order.command));
+    }
+    signing.confirm("Sign?")?;
+    // This machine may not know of the latest administrators, so it signs with every key that it is given.
+    orders.iter_mut().for_each(|order| add_signatures(order, &keyring.keys));
+    files::write(&args.file, &Orders(orders).to_text())?;
+    println!(
+        "Signed. Pass {} to the next administrator, or back to whoever is waiting.",
+        args.file.display()
+    );
+    Ok(())
+}
+
+fn read_key(file: &Path) -> Result<SecretKey> {
+    let read = || anyhow::Ok(fs::read_to_string(file)?.trim().parse::<Hash>()?);
+    Ok(SecretKey::from_seed(read().with_context(|| format!("cannot read a key from {}", file.display()))?.0))
+}
+
+fn add_signatures<'a>(order: &mut Order, keys: impl IntoIterator<Item = &'a SecretKey>) {
+    for key in keys {
+        order.signatures.retain(|(signer, _)| *signer != key.public());
+        *order = order.clone().signed_by(key);
+    }
+}
+
+impl Keyring {
+    pub fn open(profile: &Profile, directory: Arc<Directory>, files: &[PathBuf]) -> Result<Self> {
+        let keys = files.iter().map(|file| read_key(file)).chain([Ok(profile.key().clone())]);
+        Ok(Self { keys: keys.collect::<Result<_>>()?, directory, folder: profile.folder().join(FOLDER) })
+    }
+
+    fn gather(&self, orders: Vec<Order>) -> Result<Vec<Order>> {
+        let digests: Vec<_> = orders.iter().map(Order::digest).collect();
+        let file = self.folder.join(format!("{:.12}.keel", Hash::of("keel/orders/1", &digests)));
+        // It may be half copied, or the wrong file.
+        let signed =
+            || files::read(&file).ok().filter(|Orders(it)| it.iter().map(Order::digest).eq(digests.clone()));
+        let mut orders = signed().map_or(orders, |Orders(orders)| orders);
+        for order in &mut orders {
+            let signers = self.signers(order);
+            let entitled = |key: &&SecretKey| signers.iter().any(|it| it.keys.contains(&key.public()));
+            add_signatures(order, self.keys.iter().filter(entitled));
+        }
+        files::write(&file, &Orders(orders.clone()).to_text())?;
+        if let Some(short) = self.shortfall(&orders) {
+            eprintln!(
+                "This needs more administrators' signatures: {short}.\n\
+                 Have them run `keel admin sign` on a copy of this file, one after another, and put it back:\n  {}\n\
+                 Waiting for that.",
+                file.display()
+            );
+        }
+        while self.shortfall(&orders).is_some() {
+            std::thread::sleep(POLL);
+            orders = signed().map_or(orders, |Orders(orders)| orders);
+        }
+        Ok(orders)
+    }
+
+    /// A change of administrators needs the new ones too.
+    fn signers(&self, order: &Order) -> Vec<Administrators> {
+        let mut signers = vec![self.directory.administrators.clone()];
+        if let Command::Publish(records) = &order.command {
+            signers.extend(records.iter().filter_map(|(_, record)| match record {
+                Record::Administrators(successors) => Some(successors.clone()),
+                _ => None,
+            }));
+        }
+        signers
+    }
+
+    fn shortfall(&self, orders: &[Order]) -> Option<keel_proof::Invalid> {
+        let verifier = Verifier::default();
+        let check = |order| {
+            self.signers(order).iter().find_map(|it| verifier.order(self.directory.cluster, it, order).err())
+        };
+        orders.iter().find_map(check)
+    }
+}
+
+impl Authority for Keyring {
+    fn sign(&self, orders: Vec<Order>) -> Result<Vec<Order>, Error> {
+        self.gather(orders).map_err(|error| Error::Signing(format!("{error:#}")))
+    }
+
+    fn recoveries(&self) -> Vec<Order> {
+        let files = fs::read_dir(&self.folder).into_iter().flatten().flatten();
+        let orders =
+            files.filter_map(|file| files::read(&file.path()).ok()).flat_map(|Orders(orders)| orders);
+        orders.filter(|order| matches!(order.command, Command::Recover { .. })).collect()
+    }
+}

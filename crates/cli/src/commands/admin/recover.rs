@@ -1,0 +1,91 @@
+//! `keel admin recover`
+
+use anyhow::{Result, ensure};
+use keel_admin::Recovery;
+use keel_proof::{Directory, RingId};
+
+use super::console::Console;
+use super::{seats, words};
+use crate::commands::user::show::date;
+
+/// Bring back the rings that have lost their quorum for good. It says what is at risk before it acts.
+#[derive(clap::Args)]
+pub struct Args {
+    /// The servers or sites that are gone for good, or are known to lie. Their word is not waited for.
+    #[arg(long, value_name = "NAMES", value_delimiter = ',')]
+    lost: Vec<String>,
+    /// Only these rings.
+    #[arg(long, value_name = "NUMBERS", value_delimiter = ',')]
+    ring: Vec<u64>,
+}
+
+pub async fn run(console: &Console, args: &Args) -> Result<()> {
+    let (operator, directory) = (&console.operator, console.directory());
+    let mut planned = operator.plan_recovery(&operator.survey().await, &console.servers(&args.lost)?);
+    planned.retain(|RingId(ring), _| args.ring.is_empty() || args.ring.contains(ring));
+    if planned.is_empty() {
+        println!("Every ring asked about has a quorum, so there is nothing to recover.");
+        return seats::announce(console).await;
+    }
+    let (mut plans, stopped) = (Vec::new(), planned.len());
+    for plan in planned.into_values() {
+        match plan {
+            Ok(plan) => println!("{}\n", findings(directory, plans.push_mut(plan))),
+            Err(error) => eprintln!("keel: {error}"),
+        }
+    }
+    let mut recovered = 0;
+    if !plans.is_empty() {
+        console.confirm(&format!("Fence and recover {} rings? This cannot be undone.", plans.len()))?;
+        for outcome in operator.recover(&console.keyring, &plans, seats::ticker(directory)).await? {
+            match outcome {
+                Ok(head) => {
+                    recovered += 1;
+                    println!(
+                        "{} saves again, from height {}.",
+                        words::ring(directory, head.ring),
+                        head.height
+                    );
+                }
+                Err(error) => eprintln!("keel: {error}"),
+            }
+        }
+    }
+    ensure!(recovered == stopped, "{} of {stopped} rings still have no quorum", stopped - recovered);
+    Ok(())
+}
+
+fn findings(directory: &Directory, plan: &Recovery) -> String {
+    let (old, next) = (plan.found.committee(), &plan.next);
+    let head = plan.highest().map(|head| format!("height {}, stamped {}", head.height, date(head.time)));
+    let risk = match plan.witnesses() {
+        0 => "SAVES MAY BE LOST: any that only the missing members had, most likely the last few seconds'"
+            .into(),
+        1 => "nothing saved is lost, unless a survivor lies".into(),
+        many => format!("nothing saved is lost, unless {many} of the survivors lie"),
+    };
+    let mut lines = vec![
+        format!(
+            "{} has {} of the {} members it needs.",
+            words::ring(directory, old.ring),
+            plan.survivors.len(),
+            old.quorum()
+        ),
+        format!("  survivors  {}", words::names(directory, plan.survivors.iter().copied())),
+        format!(
+            "  missing    {}",
+            words::names(directory, old.servers().filter(|it| !plan.survivors.contains(it)))
+        ),
+        format!("  found      {}", head.unwrap_or("nothing was ever saved".into())),
+        format!("  at risk    {risk}"),
+        format!("  next       {}", words::names(directory, next.servers())),
+    ];
+    if next.faults() < old.faults() {
+        lines.push(format!(
+            "  smaller    too few sites are left, so f falls from {} to {}; `keel admin rebalance` undoes that later",
+            old.faults(),
+            next.faults()
+        ));
+    }
+    lines.join("\n")
+}

@@ -1,0 +1,81 @@
+//! `keel admin replace`, `rebalance` and `announce`.
+
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use keel_admin::{Move, Progress, Stage};
+use keel_proof::Directory;
+
+use super::console::Console;
+use super::words;
+
+/// Between two lines on one copy.
+const QUIET: Duration = Duration::from_secs(10);
+
+/// Move all the seats of some servers, lost or running, to other servers. Run it again to resume.
+#[derive(clap::Args)]
+pub struct Replace {
+    /// Servers, or whole sites.
+    #[arg(required = true, value_name = "NAME")]
+    names: Vec<String>,
+}
+
+/// Bring rings back to full size and near their homes, and even out each site's primaries.
+#[derive(clap::Args)]
+pub struct Rebalance {
+    /// Servers or sites that are to gain no seat.
+    #[arg(long, value_name = "NAMES", value_delimiter = ',')]
+    except: Vec<String>,
+}
+
+pub async fn replace(console: &Console, args: &Replace) -> Result<()> {
+    let leavers = console.servers(&args.names)?;
+    let moves = console.operator.plan_replacement(&console.operator.survey().await, &leavers)?;
+    carry_out(console, &moves).await
+}
+
+pub async fn rebalance(console: &Console, args: &Rebalance) -> Result<()> {
+    let barred = console.servers(&args.except)?;
+    carry_out(console, &console.operator.plan_rebalance(&console.operator.survey().await, &barred)).await
+}
+
+pub async fn announce(console: &Console) -> Result<()> {
+    console.operator.carry_out(&console.keyring, &[], |_| {}).await?;
+    println!("The catalog knows the members of every ring that is running.");
+    Ok(())
+}
+
+async fn carry_out(console: &Console, moves: &[Move]) -> Result<()> {
+    if moves.is_empty() {
+        println!("No seat has to move.");
+        return announce(console).await;
+    }
+    let directory = console.directory();
+    for planned in moves {
+        println!("{}, {}", words::change(directory, &planned.seating), words::size(planned.bytes));
+    }
+    let copies = Vec::from_iter(moves.iter().flat_map(|it| it.seating.joiners().map(|_| it.bytes)));
+    let (seats, bytes) = (copies.len(), words::size(copies.into_iter().fold(0, u64::saturating_add)));
+    console.confirm(&format!("Copy {bytes} for {seats} seats?"))?;
+    console.operator.carry_out(&console.keyring, moves, ticker(directory)).await?;
+    println!("Done: all {seats} new members vote, and have all their rings' content.");
+    Ok(())
+}
+
+/// Prints a line when a joiner reaches a new stage, and now and then while it copies.
+pub fn ticker(directory: &Directory) -> impl FnMut(&[Progress]) {
+    let mut shown = BTreeMap::<_, (Stage, Instant)>::new();
+    move |all| {
+        for progress @ &Progress { ring, server, stage, .. } in all {
+            let known = shown.get(&(ring, server)).is_some_and(|(before, at)| match (before, stage) {
+                (Stage::Copying(_), Stage::Copying(_)) => at.elapsed() < QUIET,
+                _ => *before == stage,
+            });
+            if !known && stage != Stage::Idle {
+                shown.insert((ring, server), (stage, Instant::now()));
+                eprintln!("  ring {ring}: {} {}", directory.server_name(server), words::stage(progress));
+            }
+        }
+    }
+}

@@ -1,0 +1,136 @@
+//! Orders, sizes and progress as a person reads them.
+
+use std::time::Duration;
+
+use keel_admin::{Progress, Stage};
+use keel_proof::catalog::Record;
+use keel_proof::{Command, Directory, Member, RingId, Seating, ServerId, Sitter};
+
+use crate::commands::user::show::{date, printable, site_name};
+
+/// All that an order would do, since an administrator signs on the strength of this.
+pub fn command(directory: &Directory, command: &Command) -> String {
+    match command {
+        Command::Publish(records) => {
+            Vec::from_iter(records.iter().map(|(_, it)| printable(&record(directory, it)))).join("\n")
+        }
+        Command::Seat(seating) => {
+            let to = sitters(directory, seating.to.iter().copied());
+            format!("{}, to be [{to}], by {}", change(directory, seating), date(seating.expires))
+        }
+        Command::Fence { ring: id, epoch } => {
+            format!("{}: stop epoch {epoch} for good", ring(directory, *id))
+        }
+        Command::Recover { last, next } => format!(
+            "{}: begin epoch {} from height {} of {} (head {:.16}), with [{}]",
+            ring(directory, next.ring),
+            next.epoch,
+            last.height,
+            date(last.time),
+            last.hash(),
+            members(directory, &next.members),
+        ),
+    }
+}
+
+fn record(directory: &Directory, record: &Record) -> String {
+    match record {
+        Record::Administrators(new) => {
+            let keys = Vec::from_iter(new.keys.iter().map(ToString::to_string)).join(", ");
+            format!("make any {} of these the administrators: {keys}", new.threshold)
+        }
+        Record::Site(site) => {
+            let trips = site
+                .round_trips_ms
+                .iter()
+                .map(|(to, ms)| format!("{ms} ms to {}", site_name(directory, *to)));
+            format!("list site {} as {} ({})", site.id, site.name, Vec::from_iter(trips).join(", "))
+        }
+        Record::Server(server) => format!(
+            "list server {} as {}: a {:?} at {}, on {}, with key {}",
+            server.id,
+            server.name,
+            server.role,
+            site_name(directory, server.site),
+            server.address,
+            server.identity
+        ),
+        Record::Departure(server) => format!("remove {} from the cluster", directory.server_name(*server)),
+        Record::Ring(plan) => {
+            format!("found ring {} with [{}]", plan.ring, members(directory, &plan.members))
+        }
+        Record::User(user) => {
+            format!("{} {}, key {}", if user.revoked { "revoke" } else { "enrol" }, user.name, user.key)
+        }
+        Record::Invitation(it) => format!("let one user enrol as {} until {}", it.name, date(it.expires)),
+        Record::Project(it) => format!("give the project name {} to key {}", it.name, it.owner),
+        Record::Announcement(_) | Record::Rotation { .. } => "write a record that the catalog refuses".into(),
+    }
+}
+
+fn members(directory: &Directory, members: &[Member]) -> String {
+    sitters(
+        directory,
+        members.iter().map(|it| Sitter { server: it.server, site: it.site, identity: it.identity }),
+    )
+}
+
+/// An order could pair a known server's id with someone else's key.
+fn sitters(directory: &Directory, sitters: impl Iterator<Item = Sitter>) -> String {
+    let name = |sitter: Sitter| match directory.servers.get(&sitter.server) {
+        Some(known) if (known.identity, known.site) == (sitter.identity, sitter.site) => known.name.clone(),
+        _ => format!("UNKNOWN server {} with key {:.16}", sitter.server, sitter.identity.to_string()),
+    };
+    Vec::from_iter(sitters.map(name)).join(", ")
+}
+
+pub fn names(directory: &Directory, servers: impl IntoIterator<Item = ServerId>) -> String {
+    Vec::from_iter(servers.into_iter().map(|server| directory.server_name(server))).join(", ")
+}
+
+pub fn ring(directory: &Directory, id: RingId) -> String {
+    match directory.rings.get(&id) {
+        _ if id == RingId::CATALOG => "ring 0 (the catalog)".into(),
+        Some(founded) => format!("ring {id} ({})", site_name(directory, founded.members[0].site)),
+        None => format!("ring {id}"),
+    }
+}
+
+pub fn change(directory: &Directory, seating: &Seating) -> String {
+    let (ring, joiners) =
+        (ring(directory, seating.ring), names(directory, seating.joiners().map(|it| it.server)));
+    match names(directory, seating.leavers()) {
+        leavers if leavers.is_empty() => format!("{ring}: add {joiners}"),
+        leavers => format!("{ring}: {leavers} -> {joiners}"),
+    }
+}
+
+pub fn stage(progress: &Progress) -> String {
+    match progress.stage {
+        Stage::Silent => "does not answer".into(),
+        Stage::Idle => "has not begun".into(),
+        Stage::Copying(copy) => {
+            let left = progress.time_left().map(|left| format!(", about {} left", span(left)));
+            format!(
+                "is copying: {} of {}{}",
+                size(copy.bytes),
+                size(progress.bytes),
+                left.unwrap_or_default()
+            )
+        }
+        Stage::CatchingUp => "is catching up".into(),
+        Stage::Checking => "is checking that it has all content".into(),
+        Stage::Lacking(versions) => format!("lacks the content of {versions} versions"),
+        Stage::AwaitingEpoch => "is ready, and waits for the ring to admit it".into(),
+        Stage::Fenced => "is fenced".into(),
+        Stage::Voting => "votes, and has all content".into(),
+    }
+}
+
+pub fn size(bytes: u64) -> String {
+    bytesize::ByteSize(bytes).display().si().to_string()
+}
+
+pub fn span(time: Duration) -> String {
+    humantime::format_duration(Duration::from_secs(time.as_secs())).to_string()
+}

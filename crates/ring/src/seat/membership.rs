@@ -1,0 +1,138 @@
+//! Joining a ring, leaving it, and stepping down before a stop.
+//!
+//! - M1. A joiner follows the ring as a guest. It asks for its seat only once it holds a recent state and
+//!   the content of every version.
+//! - M2. A server that has no seat deletes the ring's data only on a recent certificate of the epoch that
+//!   left it out. Until then the ring may yet need a recovery, and this copy.
+
+use std::time::Duration;
+
+use keel_machine::{Action, Event, Instant, Part, Write};
+use keel_proof::{Head, Mandate, Op, Outcome, RingId};
+use keel_wire::admin::Stocktaking;
+use keel_wire::ring::ToMember;
+
+use super::catch_up::CatchUp;
+use super::chain::{Chain, Held};
+use super::orphans::Orphans;
+use super::{Seat, genesis};
+use crate::record::SeatRecord;
+use crate::step::Step;
+
+/// A joiner asks for its seat only while its state is at most this old.
+const JOINER_LAG: Duration = Duration::from_secs(3);
+
+/// After this many searches, what a joiner lacks is gone, and staying out would not bring it back.
+const SEARCHES: u32 = 3;
+
+/// A liar could show a server that lost its log an epoch from before it joined.
+const LEAVER_LAG: Duration = Duration::from_secs(30);
+
+const VISIT_SPACING: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+pub(super) struct Membership {
+    /// The mandate that gives us a seat, for as long as it applies.
+    pub joining: Option<Mandate>,
+    pub stocktaking: Option<Stocktaking>,
+    /// In a row, that ended with something lacking.
+    failed_searches: u32,
+    /// We hold nothing of this ring any more.
+    left: bool,
+    pub stopping: bool,
+    next_visit: Instant,
+}
+
+impl Membership {
+    pub fn count(&mut self, held: &Held) {
+        let Some(stocktaking) = &mut self.stocktaking else { return };
+        for (entry, (_, outcome)) in held.block.batch.entries.iter().zip(&held.executed.outcomes) {
+            if let (Op::Save { content, .. }, Outcome::Saved(_)) = (&entry.signed.request.op, outcome) {
+                stocktaking.bytes = stocktaking.bytes.saturating_add(content.size);
+            }
+        }
+    }
+}
+
+impl Seat {
+    pub fn wants_a_seat(&self) -> bool {
+        self.is_member() || self.membership.joining.is_some()
+    }
+
+    pub(super) fn begin_joining(&mut self, step: &mut Step, mandate: Mandate) {
+        if self.membership.joining.as_ref() != Some(&mandate) {
+            step.log(self.ring(), SeatRecord::Joining(Box::new(mandate.clone())));
+            self.membership.joining = Some(mandate);
+        }
+    }
+
+    pub(super) fn tick_membership(&mut self, step: &mut Step) {
+        let (committee, time) = (&self.term.committee, step.now.time);
+        let applies = |mandate: &Mandate| mandate.seating().is_some_and(|it| it.applies_to(committee, time));
+        self.membership.joining.take_if(|mandate| !applies(mandate));
+        self.membership.left &= !self.wants_a_seat();
+        if !self.is_member() && !self.membership.left && self.membership.next_visit <= step.instant() {
+            self.membership.next_visit = step.instant() + VISIT_SPACING;
+            // Asking is also what makes the members send a guest their pulses.
+            self.broadcast(step, ToMember::Inquire { nonce: Default::default() });
+        }
+    }
+
+    pub fn on_counted(&mut self, stocktaking: Option<Stocktaking>) {
+        self.membership.stocktaking = stocktaking;
+        match stocktaking {
+            Some(Stocktaking { lacking: 0, .. }) => self.membership.failed_searches = 0,
+            Some(_) => self.membership.failed_searches += 1,
+            None => {}
+        }
+    }
+
+    /// Rule M1.
+    pub(super) fn ask_to_join(&mut self, step: &mut Step) {
+        let Membership { joining: Some(mandate), stocktaking: Some(stocktaking), .. } = &self.membership
+        else {
+            return;
+        };
+        let stocked = stocktaking.lacking == 0 || self.membership.failed_searches >= SEARCHES;
+        let recent = step.now.time.since(self.chain.last().head.time) <= JOINER_LAG;
+        if stocked && recent && self.rejoin.is_done() && !self.catch_up.is_copying() {
+            step.rare(self.ring(), "asked to join");
+            let (epoch, voting) = (self.term.committee.epoch, step.sealer.key().public());
+            self.ask_for_epoch(step, Op::Join { mandate: Box::new(mandate.clone()), epoch, voting });
+        }
+    }
+
+    /// Rule M2. `certified` is a head that some quorum of this ring has certified.
+    pub(super) fn consider_departing(&mut self, step: &mut Step, certified: &Head) {
+        let without_us = !self.wants_a_seat() && certified.epoch == self.term.committee.epoch;
+        let recent = step.now.time.since(certified.time) <= LEAVER_LAG && certified.handover.is_none();
+        if self.membership.left || !without_us || !recent {
+            return;
+        }
+        step.rare(self.ring(), "left the ring");
+        self.membership =
+            Membership { left: true, stopping: self.membership.stopping, ..Membership::default() };
+        self.chain = Chain::new(genesis(step, &self.lineage));
+        (self.orphans, self.catch_up, self.term.kept) = (Orphans::default(), CatchUp::default(), None);
+        // Every server goes on holding the catalog, as its tree follows it.
+        if self.ring() != RingId::CATALOG {
+            step.out.push(Action::Write(Write::Abandon(self.ring())));
+        }
+        let tell = |part| Action::Tell(part, Event::Left(self.lineage.clone()));
+        step.out.extend([Part::Tree, Part::Depot].map(tell));
+    }
+
+    /// Whether the ring has gone on without us, and we sat in it under the key that we still hold.
+    pub fn has_left_under_this_key(&self, step: &Step) -> bool {
+        self.membership.left && self.sat_under_this_key(step)
+    }
+
+    /// From now on we say that we are unfit, so that nobody makes us leader. We still vote.
+    pub fn step_down(&mut self) {
+        self.membership.stopping = true;
+    }
+
+    pub fn is_leading(&self, step: &Step) -> bool {
+        self.may_vote(step) && (self.term.leader() == self.me || self.term.promise.tip.is_none())
+    }
+}

@@ -1,0 +1,149 @@
+//! The jobs of `keel admin`, run over the simulated network from the auditor's desk.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::future::poll_fn;
+use std::pin::Pin;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::task::{Context, Poll, Waker};
+use std::time::Duration;
+
+use keel_admin::{Heard, Line, Operator, Question};
+use keel_client::Error;
+use keel_machine::Peer;
+use keel_proof::{Key, Op, Outcome, ProjectId, ServerId, Time};
+use keel_wire::reply::Reply;
+use keel_wire::{Message, Tag};
+
+use super::{Happening, Sim};
+use crate::history::{Ask, CallId};
+
+/// The auditor's own tags stay below this.
+pub const FIRST_TAG: Tag = Tag(1 << 62);
+
+const TURN: Duration = Duration::from_millis(20);
+const PATIENCE: Duration = Duration::from_secs(1);
+
+/// An operator's [`Line`] into the simulator.
+#[derive(Clone, Default)]
+pub struct Switchboard(Rc<RefCell<Board>>);
+
+#[derive(Default)]
+struct Board {
+    now: Time,
+    asked: u64,
+    outgoing: Vec<(ServerId, Message)>,
+    replies: BTreeMap<(ServerId, Tag), (Reply, Time)>,
+    /// A job has one operation under way at a time.
+    to_submit: Option<Op>,
+    submitted: Option<CallId>,
+    saved: Option<bool>,
+}
+
+pub struct AtWork {
+    board: Switchboard,
+    job: Pin<Box<dyn Future<Output = ()>>>,
+}
+
+/// Where a job's result will be.
+pub struct Job<T>(Rc<RefCell<Option<T>>>);
+
+impl Sim {
+    /// Begins a job, which goes on as time passes. One that is still running is interrupted.
+    pub fn operate<T: 'static>(
+        &mut self,
+        job: impl AsyncFnOnce(Operator<Switchboard>) -> T + 'static,
+    ) -> Job<T> {
+        let (board, result) = (Switchboard::default(), Rc::new(RefCell::new(None)));
+        // So that a late reply to an earlier job is not taken for one to this.
+        board.0.borrow_mut().asked = self.now().as_micros() as u64;
+        let (operator, slot) =
+            (Operator::new(Arc::clone(&self.directory), board.clone()), Rc::clone(&result));
+        let job = Box::pin(async move { drop(slot.replace(Some(job(operator).await))) });
+        if self.operator.replace(AtWork { board, job }).is_none() {
+            self.agenda.after(TURN, Happening::Operate);
+        }
+        Job(result)
+    }
+
+    pub fn is_operating(&self) -> bool {
+        self.operator.is_some()
+    }
+
+    /// `None` if the job has not ended within `limit`.
+    pub fn finish<T>(&mut self, Job(result): &Job<T>, limit: Duration) -> Option<T> {
+        self.run_until(limit, |_| result.borrow().is_some());
+        result.take()
+    }
+
+    pub(super) fn run_operator(&mut self) {
+        let Some(mut at_work) = self.operator.take() else { return };
+        let board = Rc::clone(&at_work.board.0);
+        board.borrow_mut().now = self.clock().time;
+        if at_work.job.as_mut().poll(&mut Context::from_waker(Waker::noop())).is_ready() {
+            return;
+        }
+        self.operator = Some(at_work);
+        self.agenda.after(TURN, Happening::Operate);
+        let (board, auditor) = (&mut *board.borrow_mut(), self.auditor());
+        for (server, message) in board.outgoing.drain(..) {
+            self.send(Peer::Client(self.users[auditor].link), None, Peer::Server(server), message);
+        }
+        if let Some(op) = board.to_submit.take() {
+            board.submitted = Some(self.ask(auditor, Ask::Administer(Key::new(ProjectId::CATALOG, ""), op)));
+        }
+        if let Some(call) = board.submitted.take_if(|call| self.history.call(*call).ended.is_some()) {
+            board.saved = Some(matches!(self.history.call(call).outcome(), Some(Outcome::Saved(_))));
+        }
+    }
+}
+
+impl AtWork {
+    pub fn hear(&self, from: ServerId, tag: Tag, reply: Reply) {
+        let board = &mut *self.board.0.borrow_mut();
+        board.replies.insert((from, tag), (reply, board.now));
+    }
+}
+
+impl Switchboard {
+    async fn until<T>(&self, mut ready: impl FnMut(&mut Board) -> Option<T>) -> T {
+        poll_fn(|_| ready(&mut self.0.borrow_mut()).map_or(Poll::Pending, Poll::Ready)).await
+    }
+}
+
+impl Line for Switchboard {
+    fn now(&self) -> Time {
+        self.0.borrow().now
+    }
+
+    async fn ask(&self, questions: Vec<(ServerId, Question)>) -> Vec<Option<Heard>> {
+        let send = |(server, question): (ServerId, Question)| {
+            let board = &mut *self.0.borrow_mut();
+            board.asked += 1;
+            let tag = Tag(FIRST_TAG.0 + board.asked);
+            board.outgoing.push((server, question.into_message(tag)));
+            (server, tag)
+        };
+        let (began, calls) = (self.now(), Vec::from_iter(questions.into_iter().map(send)));
+        self.until(|board| {
+            let over =
+                board.now >= began + PATIENCE || calls.iter().all(|call| board.replies.contains_key(call));
+            let heard =
+                |call| board.replies.remove(call).map(|(reply, at)| Heard { reply, took: at.since(began) });
+            over.then(|| calls.iter().map(heard).collect())
+        })
+        .await
+    }
+
+    async fn submit(&self, op: Op) -> Result<(), Error> {
+        self.0.borrow_mut().to_submit = Some(op);
+        let saved = self.until(|board| board.saved.take()).await;
+        saved.then_some(()).ok_or(Error::Unavailable(Default::default()))
+    }
+
+    async fn pause(&self, time: Duration) {
+        let end = self.now() + time;
+        self.until(|board| (board.now >= end).then_some(())).await;
+    }
+}
