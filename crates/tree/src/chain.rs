@@ -114,7 +114,7 @@ impl Chain {
         }
         let known = blocks.first().map_or(certificate.head.epoch, |first| self.epoch_before(&first.head));
         let more = certificate.head.height < self.head().height;
-        (Push { blocks, tip: self.tip_at(certificate, known), contents: Vec::new(), more }, bytes)
+        (Push { blocks, tip: self.tip_at(certificate, known), more }, bytes)
     }
 
     /// The epoch that whoever holds this head's parent must know. A handover tells of the next epoch, but

@@ -16,7 +16,7 @@ use keel_wire::tree::{Purpose, Push, Read, ToHolder};
 
 use crate::chain::{Chain, Pushed, progress};
 use crate::copy::{Supply, Transfer};
-use crate::follow::{Demand, Feed, Offence, Parent, unload};
+use crate::follow::{Demand, Feed, Offence, Parent};
 use crate::place::Place;
 use crate::serve::{ChunkRead, Reads};
 use crate::turn::Turn;
@@ -258,12 +258,12 @@ impl Holding {
         }
     }
 
-    fn on_push(&mut self, turn: &mut Turn, from: ServerId, mut push: Push) {
+    fn on_push(&mut self, turn: &mut Turn, from: ServerId, push: Push) {
         let Some(following) = &mut self.following else { return };
         if from != following.parent.server() || self.transfer.is_some() {
             return;
         }
-        let (more, contents) = (push.more, std::mem::take(&mut push.contents));
+        let more = push.more;
         let chain = self.chain.as_ref().filter(|_| !self.damaged);
         match chain.map(|chain| chain.check(&turn.place.context, push)) {
             Some(Ok(Pushed::Stale)) => {}
@@ -271,7 +271,6 @@ impl Holding {
             Some(Ok(Pushed::Advance(snapshot, blocks))) => {
                 following.cut_off_at = turn.after(CUT_OFF);
                 self.current |= !more;
-                unload(turn, &blocks, contents);
                 self.advance(turn, snapshot, blocks);
             }
             Some(Ok(Pushed::Gap)) => following.parent.mend(),

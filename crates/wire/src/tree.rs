@@ -98,8 +98,6 @@ pub struct Push {
     pub blocks: Vec<Arc<Block>>,
     /// With the successions among the blocks.
     pub tip: Tip,
-    /// Some of the blocks' inline content, to spare the child a pull.
-    pub contents: Vec<Blob>,
     /// Whether the parent holds later blocks already.
     pub more: bool,
 }

@@ -10,7 +10,6 @@ use keel_machine::Instant;
 use keel_proof::{Height, Position, Role, ServerId};
 use keel_wire::tree::ToHolder;
 
-use super::cargo;
 use crate::chain::Chain;
 use crate::turn::Turn;
 
@@ -102,11 +101,9 @@ impl Feed {
     }
 
     fn push(&mut self, turn: &mut Turn, chain: &Chain, sent: Option<Height>, to: Vec<ServerId>, owed: bool) {
-        let (mut push, bytes) = chain.push_after(sent);
+        let (push, bytes) = chain.push_after(sent);
         if owed {
             turn.budget.spend(turn.now.instant, bytes * to.len());
-        } else {
-            push.contents = cargo::load(turn, &push.blocks);
         }
         for server in &to {
             match self.children.get_mut(server) {

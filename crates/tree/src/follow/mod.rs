@@ -1,11 +1,9 @@
 //! A ring's tree: how a server chooses its parent, and how it feeds its children.
 
-mod cargo;
 mod demand;
 mod feed;
 mod parent;
 
-pub use cargo::unload;
 pub use demand::Demand;
 pub use feed::Feed;
 pub use parent::{Offence, Parent};
