@@ -36,7 +36,7 @@ impl Place {
 
     /// Whether to follow the ring even when nobody reads it. Everyone needs the catalog.
     pub fn always_follows(&self, ring: RingId) -> bool {
-        ring == RingId::CATALOG || self.placement.followers(ring).contains(&self.context.me)
+        ring == RingId::CATALOG || self.role == Role::Secondary
     }
 
     pub fn site_of(&self, server: ServerId) -> Option<SiteId> {
