@@ -8,19 +8,22 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use keel_machine::Context;
-use keel_proof::{Committee, Directory, RingId, Role, ServerId, SiteId};
+use keel_proof::{Committee, Directory, Placement, RingId, Role, ServerId, SiteId};
+
+const FAN_OUT: usize = 4;
 
 pub struct Place {
     pub context: Context,
     pub site: SiteId,
     pub role: Role,
+    placement: Placement,
 }
 
 impl Place {
     pub fn new(context: Context) -> Self {
         let me = context.directory.servers.get(&context.me).expect("a server is in its own directory");
         let (site, role) = (me.site, me.role);
-        Self { context, site, role }
+        Self { placement: Placement::of(&context.directory, site), context, site, role }
     }
 
     pub fn with_directory(&self, directory: Arc<Directory>) -> Self {
@@ -33,7 +36,7 @@ impl Place {
 
     /// Whether to follow the ring even when nobody reads it. Everyone needs the catalog.
     pub fn always_follows(&self, ring: RingId) -> bool {
-        ring == RingId::CATALOG || self.role == Role::Secondary
+        ring == RingId::CATALOG || self.placement.followers(ring).contains(&self.context.me)
     }
 
     pub fn site_of(&self, server: ServerId) -> Option<SiteId> {
@@ -58,6 +61,19 @@ impl Place {
     /// Who may be our parent, best first: our parent in the heap, its neighbour, the other ancestors,
     /// and then the members.
     pub fn elders(&self, committee: &Committee) -> Vec<ServerId> {
-        self.members(committee)
+        let (me, ranked) = (self.context.me, self.placement.ranked(committee.ring));
+        // A primary that follows a ring is a leaf, below all the secondaries.
+        let leaf = || ranked.len() + me.0 as usize % ranked.len().max(1);
+        let rank = ranked.iter().position(|server| *server == me).unwrap_or_else(leaf);
+        let up = |rank: &usize| rank.checked_sub(1).map(|before| before / FAN_OUT);
+        let mut ranks: Vec<_> = std::iter::successors(up(&rank), up).collect();
+        if let Some(neighbour) = ranks.first().map(|parent| parent + 1).filter(|next| *next < rank) {
+            ranks.insert(1, neighbour);
+        }
+        ranks
+            .into_iter()
+            .filter_map(|rank| ranked.get(rank).copied())
+            .chain(self.members(committee))
+            .collect()
     }
 }

@@ -13,9 +13,9 @@ use keel_wire::tree::ToHolder;
 use crate::chain::Chain;
 use crate::turn::Turn;
 
-const SEATS: usize = 1000;
+const SEATS: usize = 12;
 /// A site needs one of a member's seats. The others are for when the top of its tree fails.
-const MEMBER_SEATS_A_SITE: usize = 1000;
+const MEMBER_SEATS_A_SITE: usize = 3;
 const GUESTS: usize = 16;
 const LEASE: Duration = Duration::from_secs(2);
 
