@@ -18,7 +18,11 @@ use crate::turn::Turn;
 const BEAT: Duration = Duration::from_millis(500);
 const WITNESSES: usize = 3;
 /// How far a parent may trail. Up to as much again is added at random before we fall back to a member.
-const LAG: Duration = Duration::from_millis(500);
+const LAG: Duration = Duration::from_millis(400);
+/// If one parent after another trails, the fault is likely ours or the network's, and moving only adds
+/// load. So each move doubles the lag that we allow, up to this, until there has been none for a while.
+const LONGEST_LAG: Duration = Duration::from_millis(3200);
+const CALM: Duration = Duration::from_secs(10);
 /// A ring certifies a head every second. With an older one, our usual witnesses may be in league.
 const SUSPECT_AGE: Duration = Duration::from_millis(1500);
 /// With one this old, every member that we know of may have been replaced.
@@ -42,6 +46,8 @@ pub struct Parent {
     /// Best first.
     elders: Vec<ServerId>,
     shunned: BTreeMap<ServerId, Shun>,
+    lag: Duration,
+    calm_at: Instant,
     beat: Instant,
     beats: usize,
     /// Whether the parent should start again from the height that we hold.
@@ -68,6 +74,8 @@ impl Parent {
             shunned: BTreeMap::new(),
             beat: turn.now.instant + turn.jitter(BEAT),
             beats: 0,
+            lag: LAG,
+            calm_at: turn.now.instant,
             mend: true,
             mend_rests_until: turn.now.instant,
             copy_rests_until: turn.now.instant,
@@ -193,11 +201,14 @@ impl Parent {
             self.adopt(from);
         } else if from != self.server && head.is_none_or(|head| head.height < shown.height) {
             let jitter = if turn.place.is_primary(from) { turn.jitter(LAG) } else { Duration::ZERO };
-            self.ahead.entry(from).or_insert((tip, turn.after(LAG + jitter)));
+            self.ahead.entry(from).or_insert((tip, turn.after(self.lag + jitter)));
         }
     }
 
     fn judge(&mut self, turn: &mut Turn, lineage: &mut Lineage, held: Option<Height>) {
+        if turn.passed(self.calm_at) {
+            self.lag = LAG;
+        }
         self.ahead.retain(|_, (tip, _)| held < Some(tip.certificate.head.height));
         let late = self.ahead.extract_if(.., |_, (_, due)| turn.passed(*due)).next();
         let Some((witness, (tip, _))) = late else { return };
@@ -210,6 +221,7 @@ impl Parent {
                 turn.rare("left a parent that trailed");
                 self.shun(turn, self.server, Offence::Slow);
                 self.adopt(witness);
+                (self.lag, self.calm_at) = ((2 * self.lag).min(LONGEST_LAG), turn.after(CALM));
             }
             Err(why) => {
                 turn.blame(witness, why);

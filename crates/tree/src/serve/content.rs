@@ -32,6 +32,8 @@ pub struct Contents {
 enum Waiter {
     Reader(Box<Delivery>),
     Server(ServerId),
+    /// A reader is expected.
+    Nobody,
 }
 
 /// A reply that lacks only its bytes.
@@ -85,6 +87,12 @@ impl Contents {
         }
     }
 
+    pub fn prefetch(&mut self, turn: &Turn, chunk: ChunkId) {
+        if self.reads.waiting() < WAITERS / 2 && turn.place.context.disk.chunk(&chunk).is_none() {
+            self.reads.want(turn.now.instant, chunk, Waiter::Nobody);
+        }
+    }
+
     fn keep_hot(&mut self, chunk: ChunkId, slicer: Slicer) {
         if slicer.chunk().len() as u64 > INLINE_BYTES {
             self.hot.truncate(HOT_CHUNKS - 1);
@@ -125,6 +133,7 @@ impl Contents {
         let slicer = Slicer::new(bytes.clone());
         for waiter in waiters {
             match waiter {
+                Waiter::Nobody => {}
                 Waiter::Reader(delivery) => delivery.send(turn, &slicer),
                 Waiter::Server(to) => send_chunks(turn, to, purpose, vec![(chunk, Some(bytes.clone()))]),
             }
@@ -150,6 +159,7 @@ impl Contents {
         for failure in self.pulls(purpose).poll(turn, sources) {
             for waiter in failure.waiters {
                 match waiter {
+                    Waiter::Nobody => {}
                     Waiter::Reader(delivery) => {
                         turn.decline(delivery.link, delivery.tag, Declined::NoContent)
                     }

@@ -73,12 +73,28 @@ impl Reads {
         } else if self.held.len() + self.rounds.readers() >= WAITING {
             reader.decline(turn, Declined::Busy);
         } else if fresh {
+            self.damaged |= self.prefetch(turn, snapshot, &reader.read).is_err();
             self.rounds.join(reader);
         } else if turn.now.time.since(head.time) < HOLD_AGE {
             self.held.push_back((turn.after(HOLD), reader));
         } else {
             reader.decline(turn, Declined::Behind(Some(head.time)));
         }
+    }
+
+    /// Where no member is near, content costs a round trip, which can overlap with a fresh read's round.
+    /// Most fresh reads end in the version that we know already.
+    fn prefetch(&mut self, turn: &Turn, snapshot: &Snapshot, read: &Read) -> Result<(), MissingNode> {
+        let far = snapshot.lineage.committee().members.iter().all(|member| member.site != turn.place.site);
+        if let (true, Query::Latest(key), Some(_)) = (far, &read.query, read.span)
+            && snapshot.state.right(key.project, &read.pass.user)?.is_some()
+            && let Some(content) = snapshot.state.latest(key)?.and_then(|version| version.content)
+            && content.depth == 0
+            && content.size > 0
+        {
+            self.contents.prefetch(turn, ChunkId { project: key.project, hash: content.root });
+        }
+        Ok(())
     }
 
     pub fn on_chunk_read(&mut self, turn: &mut Turn, snapshot: &Snapshot, link: Link, read: ChunkRead) {

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use keel_machine::Event;
+use keel_machine::{Event, Notice};
 use keel_proof::catalog::Record;
 use keel_proof::*;
 use keel_wire::tree::ToHolder;
@@ -105,6 +105,19 @@ fn a_parent_that_keeps_sending_us_to_copy_is_left() {
     for world in survives(|push| Some(0).inspect(|_| push.blocks.clear())) {
         assert!(world.traffic().filter(|(.., sent)| matches!(sent, ToHolder::Pin(_))).count() < 20);
     }
+}
+
+#[test]
+fn followers_settle_down_when_every_parent_is_slow() {
+    let mut world = World::new(1);
+    world.meddler = Box::new(|_, _, message| {
+        Some(ms(if let Some(ToHolder::Push(_)) = between_holders(message) { 1200 } else { 0 }))
+    });
+    world.run_busy(ms(30_000));
+    let moved =
+        |(_, notice): &&(_, Notice)| matches!(notice, Notice::Rare(RING, "left a parent that trailed"));
+    let moves = world.notices.iter().filter(moved).count();
+    assert!(moves <= 5 * 8, "{moves} moves by five followers");
 }
 
 #[test]

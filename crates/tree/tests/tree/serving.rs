@@ -166,6 +166,15 @@ fn a_fresh_read_waits_for_a_slow_feed_and_leaves_out_a_member_that_attests_too_h
 }
 
 #[test]
+fn far_from_any_member_a_fresh_read_pulls_its_content_during_its_round() {
+    let mut world = with_file(1);
+    let (read, began) = (world.fresh_reading("a"), world.now().instant);
+    world.start(world.ranked(MEMBERLESS)[0], &read);
+    assert_eq!(world.bytes(&read), b"first");
+    assert!(world.now().instant.since(began) < ms(90), "one simulated round trip, not two");
+}
+
+#[test]
 fn a_forged_attestation_is_left_out() {
     let mut world = with_file(1);
     world.meddler = Box::new(|from, _, message| {
