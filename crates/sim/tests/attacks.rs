@@ -27,10 +27,10 @@ fn slow_leader(delay_ms: u64) -> Attack {
 }
 
 /// Gives the longest excess after the onset, and whether the leader was deposed.
-fn withstand(attack: Attack, faults: usize, time: Duration) -> (Duration, bool) {
+fn withstand(seed: u64, attack: Attack, faults: usize, time: Duration) -> (Duration, bool) {
     let secondaries = vec![SiteId(0), SiteId(0), SiteId(1)];
     let shape = Shape { projects: 3, secondaries, ..Shape::tolerating(faults) };
-    let mut sim = Sim::new(1, shape.clone(), Detail::Nothing);
+    let mut sim = Sim::new(seed, shape.clone(), Detail::Nothing);
     sim.run_for(ONSET);
     let leader = sim.leader(RING);
     let gang: Vec<_> = (leader.0..).take(faults).chain([shape.sites() as u32]).map(ServerId).collect();
@@ -79,15 +79,15 @@ fn excess(sim: &Sim, call: &Call) -> Option<Duration> {
 
 fn withstand_each(attacks: &[Attack]) {
     for attack in attacks {
-        withstand(*attack, 1, SHORT);
-        withstand(*attack, 2, SHORT);
+        withstand(1, *attack, 1, SHORT);
+        withstand(1, *attack, 2, SHORT);
     }
 }
 
 #[test]
 fn a_leader_that_searches_keeps_its_place_only_by_staying_within_the_bar() {
     for faults in [1, 2] {
-        let (excess, deposed) = withstand(Attack::SlowLeader { delay: None }, faults, LONG);
+        let (excess, deposed) = withstand(1, Attack::SlowLeader { delay: None }, faults, LONG);
         assert!(!deposed && excess > Duration::from_millis(100), "the search is no real opponent");
     }
 }
@@ -101,6 +101,13 @@ fn no_fixed_delay_gets_past_the_bar() {
 fn withholding_costs_time_only() {
     let slow_feed = Attack::SlowFeed { delay: Duration::from_secs(2) };
     withstand_each(&[Attack::Silent, Attack::Censor, Attack::Starve, Attack::FalseBusy, slow_feed]);
+}
+
+/// On these networks, the liar's resignation arrives before it is deposed.
+#[test]
+fn a_liar_that_resigns_is_not_soon_back() {
+    withstand(8, Attack::Lie, 1, SHORT);
+    withstand(11, Attack::Lie, 1, SHORT);
 }
 
 #[test]

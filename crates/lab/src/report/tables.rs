@@ -37,7 +37,8 @@ fn summary(report: &Report) -> Table {
     let Report { conditions, carried, .. } = report;
     let network = &conditions.network;
     let spread_of = |all: &Percentiles| {
-        format!("median {} ms, p99 {} ms, most {} ms", ms(all.p50), ms(all.p99), ms(all.max))
+        let [median, p99, most] = [all.p50, all.p99, all.max].map(|value| format!("{} ms", ms(value)));
+        format!("median {median}, p99 {p99}, most {most}").replace("never ms", "never")
     };
     let mut rows = vec![
         row!["window", format!("{} to {} s", report.from_s, report.until_s)],

@@ -82,6 +82,7 @@ impl Seat {
                     if orphan.origin == Origin::Proposed
                         && orphan.parcel.block.batch.view == self.term.view() =>
                 {
+                    self.watch.cheated = true;
                     step.blame(Peer::Server(self.term.leader()), why);
                 }
                 Some(Err(Error::Invalid(_))) => self.on_bad_block(step),

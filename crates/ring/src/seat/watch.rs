@@ -58,6 +58,8 @@ pub(super) struct Watch {
     /// Since when blocks have been timed, and the longest that one took.
     pace: Option<(Instant, Duration)>,
     resigned: bool,
+    /// It proposed an invalid block, so resigning or falling silent does not shorten its time on the bench.
+    pub cheated: bool,
     /// We led the last view that began.
     pub led: bool,
 }
@@ -73,6 +75,7 @@ impl Watch {
             timed_block: None,
             pace: None,
             resigned: false,
+            cheated: false,
             led: false,
         }
     }
@@ -288,12 +291,12 @@ impl Seat {
             step.rare(self.ring(), "deposed a leader");
             let absent =
                 self.watch.resigned || leader == self.me || self.peers.fit_for(now, leader).is_none();
-            self.bench.depose(now, leader, absent);
+            self.bench.depose(now, leader, absent && !self.watch.cheated);
             let most = self.term.committee.faults() + STRETCHES.len();
             self.watch.failed_leaders = (self.watch.failed_leaders + 1).min(most);
         }
         self.watch.led |= leader == self.me;
-        self.watch.resigned = false;
+        (self.watch.resigned, self.watch.cheated) = (false, false);
         (self.watch.timed_block, self.watch.pace) = (None, None);
         self.watch.calm_since = now;
         self.watch.excused_until = now;
