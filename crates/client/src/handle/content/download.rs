@@ -22,6 +22,9 @@ use crate::{Error, User, WHOLE};
 /// The walk runs this far ahead, so that the transfer never waits for an index.
 const PIECES_AHEAD: usize = 512;
 
+/// The most that is allocated on the word of a file's author.
+const RESERVED_BYTES: u64 = 256 * 1024 * 1024;
+
 impl User {
     /// Writes a range of the content of a version of this file, as far as the range exists.
     pub async fn download(
@@ -64,7 +67,8 @@ impl User {
         content: Content,
         range: Range<u64>,
     ) -> Result<Bytes, Error> {
-        let mut bytes = Vec::new();
+        let length = range.end.min(content.size).saturating_sub(range.start);
+        let mut bytes = Vec::with_capacity(length.min(RESERVED_BYTES) as usize);
         Box::pin(self.download(key, content, range, &mut bytes)).await?;
         Ok(bytes.into())
     }

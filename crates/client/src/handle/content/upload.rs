@@ -124,6 +124,8 @@ impl User {
                 window.begin(chunk.bytes.len() as u64);
                 under_way.push(self.stock_chunk(key, chunk));
             }
+            // A source in memory is always ready, and hashing a window of it would hold up other tasks.
+            tokio::task::yield_now().await;
             tokio::select! {
                 biased;
                 Some(stocked) = under_way.next() => stocked.map(|(bytes, took)| window.end(bytes, took))?,
