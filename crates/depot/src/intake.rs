@@ -3,6 +3,7 @@
 //! ⚠ A receipt is asked of the ring part only after every chunk, and a lease on each that lasts as long
 //! as the receipt, is synced.
 
+use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
@@ -120,9 +121,8 @@ impl Intake {
             if mine >= WATCHES.each || all >= WATCHES.all || !yard.want(now, ring, chunk, source) {
                 return Err(Declined::Busy);
             }
-            let watchers = self.watches.entry(chunk).or_default();
-            if !watchers.contains_key(&upload.client) {
-                watchers.insert(upload.client, upload.user);
+            if let Entry::Vacant(watch) = self.watches.entry(chunk).or_default().entry(upload.client) {
+                watch.insert(upload.user);
                 self.watches_by_user.insert(upload.user, mine + 1);
             }
         }

@@ -191,6 +191,7 @@ fn an_abandoned_upload_is_collected_by_the_rings_time_and_by_no_clock() {
     let kept = noise(0, MANY_CHUNKS);
     let abandoned: Blob = [&kept[..], &noise(1, MANY_CHUNKS)].concat().into();
     save(&mut sim, &kept);
+    save(&mut sim, &Blob::default());
     let (_, receipts) = claim(&mut sim, &abandoned);
     let [hasty, restarted, _] = [0, 1, 2].map(|nth| receipts[nth].server);
 
