@@ -33,14 +33,14 @@ fn stretched() -> Sim {
 }
 
 #[test]
-fn a_member_that_restarts_during_a_view_change_helps_to_give_it_up() {
+fn a_leader_that_restarts_before_its_view_begins_helps_to_give_it_up() {
     let mut sim = Sim::new(0, Shape::tolerating(1), Detail::Faults);
     sim.cut_power(ServerId(1));
     lose(&mut sim, |to, message| to == ServerId(2) && matches!(message, ToMember::ViewChange { .. }));
     assert!(sim.run_until(Duration::from_secs(5), |sim| sim.rare.get("deposed a leader") == Some(&3)));
     sim.run_for(Duration::from_millis(10));
-    sim.kill(ServerId(0));
-    sim.start(ServerId(0));
+    sim.kill(ServerId(2));
+    sim.start(ServerId(2));
     timed_save(&mut sim);
     assert_eq!(sim.check(), Ok(()));
 }
