@@ -50,3 +50,55 @@
   collects nothing, so one empty file would have stopped collection in its ring for good.
 - **Fix.** A walk of empty content names no chunk.
 - **Test.** `an_abandoned_upload_is_collected_by_the_rings_time_and_by_no_clock`, in the same file, now saves one.
+## A ring stopped for good after a restart during a change of view
+
+- **Symptom.** In about 1 storm of 500, with f members silent, the others waited for ever for a view to begin.
+- **Cause.** A member does not time a new leader until 2f+1 have entered the view, and after a restart it left itself
+  out of that count.
+- **Fix.** It counts itself (53939a3).
+- **Test.** `a_leader_that_restarts_before_its_view_begins_helps_to_give_it_up` in `crates/sim/tests/views.rs`.
+
+## After a storm, a liar could hold every save for 2 to 10 s
+
+- **Symptom.** In about 1 storm of 400, a healed ring missed its rate.
+- **Cause.** Failed leaders had stretched the timeouts up to 16 times, and it took over two minutes of calm to undo
+  that. The ring then went home, or began an epoch, under a lying leader who used all of it.
+- **Fix.** Each member times blocks from its own prepare vote, which the leader's delays do not touch, and drops the
+  stretch after 750 ms at the usual pace (d312b9d). A new epoch drops it too.
+- **Test.** `timeouts_shrink_as_soon_as_votes_flow` in `crates/sim/tests/views.rs`.
+
+## Each failed leader after a long storm cost 10 s
+
+- **Symptom.** In 1 storm of 1,500, no save ended within 15 s of the healing.
+- **Cause.** The same stretch, with no progress in between to end it. It multiplied a bound that already allowed for
+  slow signers, and was doubled again for a new view.
+- **Fix.** It is an extra 0.4, 1.2 or 2.8 s (91b3de4). The price: a network that is more than 2.8 s slower than its
+  configuration says keeps changing leaders.
+- **Test.** `even_the_longest_timeout_lets_saves_resume_within_five_seconds` in `crates/sim/tests/views.rs`.
+
+## An honest member never voted again
+
+- **Symptom.** In 1 storm of 2,000, with no liar, the ring ran on with no vote to spare.
+- **Cause.** The member heard 2f+1 complaints and entered the next view. The others missed them, and the leader
+  recovered.
+- **Fix.** The others skip to their leader's next view to collect such a stray, less and less often for any one member
+  (187ebdc).
+- **Test.** `a_member_that_is_alone_in_a_later_view_is_fetched_back` in `crates/sim/tests/views.rs`.
+
+## Honest servers were accused
+
+- **Symptom.** In about 1 storm of 200, a member reported an honest one as misbehaving.
+- **Cause.** There were three. A bad block fetched from a liar was blamed on the leader. A leader that crashed before
+  it synced a proposal, and made another, was called an equivocator. An answer to a question asked before a restart
+  was blamed for naming an unknown epoch.
+- **Fix.** Only a proposed block is held against the leader, and the other two are ignored (53939a3).
+- **Test.** Every storm checks that no honest server is accused.
+
+## A server panicked at every start
+
+- **Symptom.** In 1 storm of 12,000: "an epoch is logged before its promises".
+- **Cause.** The server was wiped, copied a state of epoch 1, and was killed before its log was synced. At the next
+  start it knew that epoch only from the checkpoint, and logged promises on top of it. Then its index was damaged, and
+  the log alone could not prove the epoch.
+- **Fix.** Every start logs the lineage first.
+- **Test.** `an_epoch_learnt_from_a_copied_state_outlives_that_state` in `crates/sim/tests/restarts.rs`.

@@ -40,6 +40,8 @@ pub struct Primary {
     key_is_new: bool,
     /// Once the server is to stop: when it may, unless it is found leading before then.
     stop_at: Option<Instant>,
+    /// Whether the log has been brought level with what was recovered.
+    started: bool,
 }
 
 struct Shared {
@@ -76,6 +78,7 @@ impl Primary {
             next_pulse: now.instant,
             key_is_new: seed.is_none(),
             stop_at: None,
+            started: false,
         };
         // Recovery only repeats what was done before, so its actions are dropped.
         let mut repeated = Vec::new();
@@ -224,18 +227,22 @@ impl Primary {
         }
     }
 
-    fn log_new_key(&mut self, now: Now, out: &mut Vec<Action>) {
-        if std::mem::take(&mut self.key_is_new) {
-            let step = &mut self.shared.step(now, out);
+    fn start(&mut self, now: Now, out: &mut Vec<Action>) {
+        if std::mem::replace(&mut self.started, true) {
+            return;
+        }
+        let step = &mut self.shared.step(now, out);
+        if self.key_is_new {
             step.log_key();
             step.rare(RingId::CATALOG, "started without a vote log");
         }
+        self.seats.values().for_each(|seat| seat.log_lineage(step));
     }
 }
 
 impl Machine for Primary {
     fn handle(&mut self, now: Now, input: Input, out: &mut Vec<Action>) {
-        self.log_new_key(now, out);
+        self.start(now, out);
         match input {
             Input::Message(from, Message::Ring(message)) => self.on_message(now, from, message, out),
             Input::Message(..) => {}
@@ -252,7 +259,7 @@ impl Machine for Primary {
     }
 
     fn poll(&mut self, now: Now, out: &mut Vec<Action>) {
-        self.log_new_key(now, out);
+        self.start(now, out);
         if self.next_tick <= now.instant {
             self.tick(now, out);
         }

@@ -84,7 +84,8 @@ impl Index {
                 .index_block_partitioning_policy(PartitioningPolicy::new([false, true]))
                 .filter_block_partitioning_policy(PartitioningPolicy::new([false, true]))
         };
-        let separated = KvSeparationOptions::default().separation_threshold(256);
+        // Most nodes die young, so a file is rewritten only once most of it is dead.
+        let separated = KvSeparationOptions::default().separation_threshold(256).staleness_threshold(0.7);
         let nodes = database.keyspace("nodes", || options().with_kv_separation(Some(separated)))?;
         let entries = database.keyspace("entries", options)?;
         if folder.join(SUSPECT).exists() {

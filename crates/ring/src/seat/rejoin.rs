@@ -150,18 +150,26 @@ impl Seat {
         }
     }
 
+    /// A start may learn of an epoch from a checkpoint, or by executing its handover again. The log must
+    /// show that epoch by itself before it holds promises made in it, since the state may be lost.
+    pub fn log_lineage(&self, step: &mut Step) {
+        for succession in self.lineage.since(Epoch(0)) {
+            step.log(self.ring(), SeatRecord::Succession(succession.clone()));
+        }
+    }
+
     /// Logs again everything that a checkpoint of the final state does not hold.
     pub fn restate(&self, step: &mut Step) {
         let mut blocks: Vec<_> = self.chain.candidates().map(|held| Arc::clone(&held.block)).collect();
         blocks.sort_by_key(|block| block.head.height);
-        let successions = self.lineage.since(Epoch(0)).iter().cloned().map(SeatRecord::Succession);
+        self.log_lineage(step);
         let locks =
             self.term.kept.iter().chain(&self.term.lock).map(|lock| SeatRecord::Quorum(Arc::clone(lock)));
         let evidence =
             self.evidence.values().map(|proof| SeatRecord::Evidence(Box::new(proof.clone().into_inner())));
         let joining = self.membership.joining.clone().map(|mandate| SeatRecord::Joining(Box::new(mandate)));
         let blocks = blocks.into_iter().map(SeatRecord::Block);
-        for record in successions.chain(joining).chain(blocks).chain(locks).chain(evidence) {
+        for record in joining.into_iter().chain(blocks).chain(locks).chain(evidence) {
             step.log(self.ring(), record);
         }
         self.log_promise(step);

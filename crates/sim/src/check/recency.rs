@@ -12,7 +12,7 @@ use keel_proof::{Found, Key, VersionNumber};
 use super::order::Ledger;
 use super::sighting::{Sighting, Updates, listed};
 use super::{Verdict, require};
-use crate::history::{Ask, Call, History, Told};
+use crate::history::{Ask, Call, History, Moment, Told};
 
 pub struct Ceiling<'a> {
     /// For a retry, the first try: that is when the outcome may have been fixed.
@@ -42,28 +42,30 @@ pub fn ceilings<'a>(
                 let omitted =
                     |key: &&&Key| key.project == *project && listed(found).all(|(path, _)| path != key.path);
                 for &key in files.iter().filter(omitted) {
-                    // It is absent, so its latest version is a delete, or one that nobody has seen.
-                    let may_be_a_delete = |number: &VersionNumber| {
-                        let update = ledger.get(&(key.clone(), *number)).map(|request| updates[request]);
-                        update.is_none_or(|update| {
-                            matches!(update.ask, Ask::Delete(..)) && update.began < *ended
-                        })
-                    };
-                    let known = ledger.keys().filter(|(of, _)| of == key).map(|(_, number)| number.0).max();
-                    let unseen_delete = updates.iter().any(|(request, update)| {
-                        matches!(&update.ask, Ask::Delete(of, _) if of == key)
-                            && update.outcome().is_none()
-                            && !ledger.values().any(|applied| applied == request)
-                    });
-                    let numbers = (0..=known.unwrap_or(0) + u64::from(unseen_delete)).map(VersionNumber);
-                    let number = numbers.rev().find(may_be_a_delete).unwrap_or_default();
-                    ceilings.push(Ceiling { call, key: key.clone(), number });
+                    let number = last_delete(key, *ended, ledger, updates);
+                    ceilings.extend(number.map(|number| Ceiling { call, key: key.clone(), number }));
                 }
             }
             _ => {}
         }
     }
     ceilings
+}
+
+/// The highest version at which a file can have been absent by then. `None` if a delete may have
+/// applied without anyone learning its number.
+fn last_delete(key: &Key, by: Moment, ledger: &Ledger, updates: &Updates) -> Option<VersionNumber> {
+    let deletes = updates
+        .iter()
+        .filter(|(_, update)| update.began < by && matches!(&update.ask, Ask::Delete(of, _) if of == key));
+    let mut last = VersionNumber(0);
+    for (request, update) in deletes {
+        match ledger.iter().find(|(_, made_by)| *made_by == request) {
+            Some(((_, number), _)) => last = last.max(*number),
+            None => _ = update.outcome()?,
+        }
+    }
+    Some(last)
 }
 
 pub fn never_backward(sightings: &[Sighting], ceilings: &[Ceiling]) -> Verdict {

@@ -1,0 +1,68 @@
+# The simulator
+
+**The problem.** Keel's hard cases are orderings: a crash between a write and its sync, a view change that
+half the ring misses. Real processes meet them rarely and never twice. We wanted 100,000 different runs in a
+quarter of an hour on 32 cores, which is 0.29 s of one core for each.
+
+## What is real
+
+The ring, tree and depot, the client's core, the attackers, the vote log with its recovery, the verification
+of checkpoints, and every signature. Messages are passed as values, so framing and TLS are not covered; nor are
+packs and the index, which have tests of their own on real files. The simulated disk keeps only what the `Disk`
+trait promises: one part's sync does not cover another's chunk, and any unsynced sector of the log may revert.
+
+Every primary sits in every ring, so a storm's handovers change keys and not members.
+
+## Fitting in the time
+
+A seed takes about 0.2 s (60 seeds in 11.7 CPU-seconds, on a busy machine), and some 40% of that is Ed25519. All
+nodes share one `Verifier`, so a signature is checked once and not by every reader. It remembers only what
+passed, so sharing it changes no answer. Users send in bursts, so that 200 updates take fewer blocks. Storms
+last 3 to 24 s. Two seeds in three have four members, and the rest seven.
+
+## Aiming the faults
+
+- Each seed uses about half of the kinds of fault, so that those few meet often.
+- A fault aims at a leader four times in ten.
+- One kind loses just the proposals, or just the commit votes, for some members. Random loss almost never
+  leaves a head prepared at one member and nowhere else.
+- A twin that is started from a copy of a disk would find itself rolled back and give up its key. So twins run
+  in step from the founding, with the same dice and the same inputs, and only one is heard until they are split.
+
+## Does it find bugs?
+
+We planted 13, one at a time, and ran 150 seeds on each.
+
+| planted | seeds that failed | mostly as |
+|---|---|---|
+| a quorum of 2f | 150 | too few signatures |
+| a new view ignores locks | 79 | a fork |
+| a commit vote in a view that was left | 69 | conflicting votes |
+| a fresh read from committed heads | 68 | a fresh read misses a save |
+| no check for an earlier outcome | 68 | applied twice |
+| the client keeps no floor | 88 | a read goes backward |
+| a vote before its sync | 17 | saves never resume |
+| a checkpoint forgets the blocks in flight | 17 | saves never resume |
+| a restart forgets its promise | 18 | saves never resume |
+| content is not checked against its hash | 12 | forged data |
+| the client sends its floor and does not check it | 3 | a read goes backward |
+| a receipt before its sync | **0** | |
+| a member prepares off its chain | **0** | |
+
+The last two showed what was missing. A sync always finished before the certificate came, so nothing was ever
+short of copies. Receipts are now checked against the disk as they are given, which fails 148 seeds of 250, and
+disks can lag. For the other, we added a checker of chains, and it still caught nothing in 250 seeds: no
+attacker ever offered a member a second chain that it could execute. Twins that swap audiences while agreement
+is stalled do, in 7 seeds of 600.
+
+## Two checks that were wrong
+
+We first demanded that every honest member vote after a storm, and 1 seed in 125 failed. In those we read, a
+lying leader was keeping its proposals from f members, which Keel tolerates: they fetch the blocks and stay
+current. Under a lying leader the check now asks only that a member is fit to vote. Under an honest one it
+still asks for a vote, and that found a real bug ([bugs-found.md](bugs-found.md)).
+
+A listing that omits a file says that its latest version is a delete. We took a delete whose answer was still
+on its way to be at most one past the last version that anyone had seen. In 1 seed of 12,000 it was two past,
+and a true listing was called stale. Such a delete now sets no bound. Otherwise the bound is the last delete
+that is known, which is tighter than it was.
