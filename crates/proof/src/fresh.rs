@@ -52,7 +52,7 @@ impl Verifier {
         if freshness.attestations.iter().any(|attestation| attestation.position > certificate.position()) {
             return Err(Invalid::NotFresh);
         }
-        let root = freshness.path.root(nonce)?;
+        let root = freshness.path.root(nonce);
         freshness
             .attestations
             .iter()

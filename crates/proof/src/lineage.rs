@@ -49,7 +49,8 @@ impl Succession {
         Some(Cut { epoch: next.epoch, height: last.height })
     }
 
-    fn ends(&self) -> Result<Epoch, Invalid> {
+    /// The epoch that it claims to end.
+    pub fn ends(&self) -> Result<Epoch, Invalid> {
         match self {
             Self::Handover { certificate, .. } => Ok(certificate.head.epoch),
             Self::Recovery(mandate) => {

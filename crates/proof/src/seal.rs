@@ -3,15 +3,28 @@
 //! Leaves and inner nodes are hashed under different domains, and an odd node is carried up unchanged,
 //! so no two lists share a root.
 
+use std::io;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{Hash, Invalid, PublicKey, SecretKey, Signature, Statement, Verifier};
 
 /// Allows 16 million leaves.
-const PATH_STEPS: usize = 24;
+const PATH_STEPS: u32 = 24;
 
-#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize)]
 pub struct MerklePath(Vec<Sibling>);
+
+/// A long path does not even decode, because votes are kept before their seals are checked.
+impl BorshDeserialize for MerklePath {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let steps = u32::deserialize_reader(reader)?;
+        if steps > PATH_STEPS {
+            return Err(io::Error::new(io::ErrorKind::InvalidData, "a Merkle path is too long"));
+        }
+        (0..steps).map(|_| Sibling::deserialize_reader(reader)).collect::<Result<_, _>>().map(Self)
+    }
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 enum Sibling {
@@ -47,14 +60,11 @@ fn inner(left: &Hash, right: &Hash) -> Hash {
 
 impl MerklePath {
     /// The root that this path leads to from `from`.
-    pub fn root(&self, from: &Hash) -> Result<Hash, Invalid> {
-        if self.0.len() > PATH_STEPS {
-            return Err(Invalid::Malformed("a Merkle path is too long"));
-        }
-        Ok(self.0.iter().fold(leaf(from), |hash, sibling| match sibling {
+    pub fn root(&self, from: &Hash) -> Hash {
+        self.0.iter().fold(leaf(from), |hash, sibling| match sibling {
             Sibling::Left(left) => inner(left, &hash),
             Sibling::Right(right) => inner(&hash, right),
-        }))
+        })
     }
 }
 
@@ -74,6 +84,6 @@ impl Seal {
 
 impl Verifier {
     pub fn seal(&self, key: &PublicKey, statement: &Statement, seal: &Seal) -> Result<(), Invalid> {
-        self.signature(key, &seal.path.root(&statement.digest())?, &seal.signature)
+        self.signature(key, &seal.path.root(&statement.digest()), &seal.signature)
     }
 }

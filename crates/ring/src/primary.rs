@@ -133,7 +133,7 @@ impl Primary {
             (Peer::Server(server), ToRing::Member { ring, epoch, message }) => {
                 self.seats.entry(ring).and_modify(|seat| seat.on_member(step, server, epoch, message));
             }
-            (Peer::Server(server), ToRing::Pulse(rings)) => {
+            (Peer::Server(server), ToRing::Pulse(rings)) if step.is_primary(server) => {
                 // A pulse for a ring that we do not know of is how a wiped server finds its later seats.
                 for progress in rings {
                     if let Some(seat) = open_seat(&mut self.seats, step, progress.ring) {

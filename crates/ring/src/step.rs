@@ -1,7 +1,7 @@
 //! What a seat has at hand while it handles one input: the time, the server, and the way out.
 
 use keel_machine::{Action, Context, Instant, Link, Notice, Now, Peer, Write};
-use keel_proof::{Hash, Invalid, RingId, SecretKey, encode};
+use keel_proof::{Hash, Invalid, RingId, Role, SecretKey, ServerId, encode};
 use keel_wire::reply::Reply;
 use keel_wire::{Message, Tag};
 
@@ -20,6 +20,10 @@ pub(crate) struct Step<'a> {
 impl Step<'_> {
     pub fn instant(&self) -> Instant {
         self.now.instant
+    }
+
+    pub fn is_primary(&self, server: ServerId) -> bool {
+        self.context.directory.servers.get(&server).is_some_and(|server| server.role == Role::Primary)
     }
 
     pub fn log(&mut self, ring: RingId, record: SeatRecord) {

@@ -32,7 +32,8 @@ fn no_two_lists_share_a_root() {
 }
 
 #[test]
-fn an_endless_path_is_refused() {
-    let path: MerklePath = borsh::from_slice(&encode(&vec![(0u8, Hash::default()); 25])).unwrap();
-    assert!(matches!(path.root(&Hash::default()), Err(Invalid::Malformed(_))));
+fn an_endless_path_does_not_decode() {
+    let decodes =
+        |steps| borsh::from_slice::<MerklePath>(&encode(&vec![(0u8, Hash::default()); steps])).is_ok();
+    assert!(decodes(24) && !decodes(25));
 }

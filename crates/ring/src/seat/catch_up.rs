@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use keel_machine::{Action, Event, Instant, Part, Snapshot};
 use keel_proof::map::MissingNode;
-use keel_proof::{Certificate, Epoch, Hash, Height, Invalid, Phase, Quorum, ServerId, Verified};
+use keel_proof::{Certificate, Epoch, Hash, Height, Invalid, Phase, Quorum, ServerId, Succession, Verified};
 use keel_wire::ring::{Parcel, Standing, ToMember};
 
 use super::Seat;
@@ -171,7 +171,7 @@ impl Seat {
         standing: Standing,
     ) -> Result<(), Invalid> {
         // An answer to what we asked before a restart may start from an epoch that we have since lost.
-        let from_epoch = standing.successions.first().map_or(epoch, |first| first.last_head().epoch);
+        let from_epoch = standing.successions.first().map_or(Ok(epoch), Succession::ends)?;
         if from_epoch > self.term.committee.epoch {
             return Ok(());
         }

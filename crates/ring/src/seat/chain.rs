@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use keel_machine::Snapshot;
-use keel_proof::{Block, Certificate, Hash, Height, Verified};
+use keel_proof::{Block, Certificate, Hash, Height, Verified, View};
 use keel_rules::Executed;
 
 use crate::record::Tip;
@@ -21,12 +21,26 @@ pub(super) const RECENT: Duration = Duration::from_secs(15);
 pub(super) const RECENT_BLOCKS: usize = 64;
 
 /// Bounds the memory of a very busy ring's past.
-const RECENT_ENTRIES: usize = 100_000;
+const RECENT_WEIGHT: usize = 128 * 1024 * 1024;
+
+/// What an entry costs in memory beyond its encoding. A block costs as much as four.
+const ENTRY_OVERHEAD: usize = 1024;
 
 pub(super) struct Held {
     pub block: Arc<Block>,
     pub executed: Executed,
     pub content_bytes: usize,
+    /// The view in which we took it on no quorum's word, if we did.
+    pub on_trust: Option<View>,
+    weight: usize,
+}
+
+impl Held {
+    pub fn new(block: Arc<Block>, executed: Executed, content_bytes: usize, on_trust: Option<View>) -> Self {
+        let encoded = borsh::object_length(&block).expect("counting bytes cannot fail");
+        let weight = encoded + ENTRY_OVERHEAD * (4 + block.batch.entries.len());
+        Self { block, executed, content_bytes, on_trust, weight }
+    }
 }
 
 pub(super) struct Chain {
@@ -36,8 +50,9 @@ pub(super) struct Chain {
     certificate: Option<Verified<Certificate>>,
     candidates: BTreeMap<Hash, Held>,
     recent: BTreeMap<Hash, Arc<Block>>,
-    recent_order: VecDeque<Hash>,
-    recent_entries: usize,
+    /// With the weight of each.
+    recent_order: VecDeque<(Hash, usize)>,
+    recent_weight: usize,
 }
 
 impl Chain {
@@ -49,7 +64,7 @@ impl Chain {
             candidates: BTreeMap::new(),
             recent: BTreeMap::new(),
             recent_order: VecDeque::new(),
-            recent_entries: 0,
+            recent_weight: 0,
         }
     }
 
@@ -86,6 +101,11 @@ impl Chain {
 
     pub fn candidates(&self) -> impl Iterator<Item = &Held> {
         self.candidates.values()
+    }
+
+    /// About how much memory the candidates take that were taken on trust in this view.
+    pub fn weight_on_trust(&self, view: View) -> usize {
+        self.candidates().filter(|held| held.on_trust == Some(view)).map(|held| held.weight).sum()
     }
 
     pub fn hold(&mut self, hash: Hash, held: Held) {
@@ -149,17 +169,17 @@ impl Chain {
 
     fn remember(&mut self, hash: Hash, held: Held) -> Held {
         if self.recent.insert(hash, Arc::clone(&held.block)).is_none() {
-            self.recent_entries += held.block.batch.entries.len();
-            self.recent_order.push_back(hash);
+            self.recent_weight += held.weight;
+            self.recent_order.push_back((hash, held.weight));
         }
         while self.recent_order.len() > RECENT_BLOCKS {
-            let oldest = &self.recent[&self.recent_order[0]];
-            if self.last.head.time.since(oldest.head.time) <= RECENT && self.recent_entries <= RECENT_ENTRIES
-            {
+            let (oldest, weight) = self.recent_order[0];
+            let age = self.last.head.time.since(self.recent[&oldest].head.time);
+            if age <= RECENT && self.recent_weight <= RECENT_WEIGHT {
                 break;
             }
-            self.recent_entries -= oldest.batch.entries.len();
-            self.recent.remove(&self.recent_order[0]);
+            self.recent_weight -= weight;
+            self.recent.remove(&oldest);
             self.recent_order.pop_front();
         }
         held

@@ -17,8 +17,9 @@ use crate::step::Step;
 /// Catching up stops after this many entries and blocks, to let the server's other rings run.
 const WORK_PER_POLL: usize = 256;
 
-/// Bounds the memory that a leader can fill with blocks that never become final.
-const CANDIDATE_ENTRIES: usize = 128 * 1024;
+/// Bounds the memory that a leader can fill with blocks that never become final, whether it proposes
+/// them or has them fetched.
+const TRUST_WEIGHT: usize = 128 * 1024 * 1024;
 
 impl Seat {
     pub(super) fn on_propose(&mut self, from: ServerId, view: View, parcel: Parcel) -> Result<(), Invalid> {
@@ -33,10 +34,6 @@ impl Seat {
             || head.height <= self.chain.height()
             || !self.is_within_reach(head.height)
         {
-            return Ok(());
-        }
-        let in_view = self.chain.candidates().filter(|held| held.block.batch.view == view);
-        if in_view.map(|held| held.block.batch.entries.len()).sum::<usize>() > CANDIDATE_ENTRIES {
             return Ok(());
         }
         let hash = head.hash();
@@ -71,13 +68,16 @@ impl Seat {
         {
             work += 1 + orphan.parcel.block.batch.entries.len();
             let vouched = orphan.origin == Origin::Vouched;
+            if !vouched && self.chain.weight_on_trust(self.term.view()) > TRUST_WEIGHT {
+                continue;
+            }
             let checked = self.execute(step, &orphan.parcel.block, vouched).map(|executed| {
                 executed.and_then(|executed| {
                     check_contents(&orphan, &executed).map(|()| executed).map_err(Error::from)
                 })
             });
             match checked {
-                Some(Ok(executed)) => self.hold(step, hash, orphan.parcel, executed),
+                Some(Ok(executed)) => self.hold(step, hash, orphan.parcel, executed, vouched),
                 Some(Err(Error::Invalid(why)))
                     if orphan.origin == Origin::Proposed
                         && orphan.parcel.block.batch.view == self.term.view() =>
@@ -116,7 +116,14 @@ impl Seat {
     }
 
     /// Logs an executed block with its content, and acts on whatever was waiting for it.
-    pub(super) fn hold(&mut self, step: &mut Step, hash: Hash, parcel: Parcel, executed: Executed) {
+    pub(super) fn hold(
+        &mut self,
+        step: &mut Step,
+        hash: Hash,
+        parcel: Parcel,
+        executed: Executed,
+        vouched: bool,
+    ) {
         let Parcel { block, contents } = parcel;
         let mut content_bytes = 0;
         for (index, chunk, _) in saved_inline(&block, &executed) {
@@ -130,7 +137,8 @@ impl Seat {
             }
         }
         let height = block.head.height;
-        self.chain.hold(hash, Held { block, executed, content_bytes });
+        self.chain
+            .hold(hash, Held::new(block, executed, content_bytes, (!vouched).then_some(self.term.view())));
         self.orphans.parent_is_held(hash);
         self.keep_lock();
         self.prepare(step);

@@ -30,7 +30,7 @@ use std::sync::Arc;
 
 use keel_machine::{Action, Instant, Peer, Snapshot, Ticket};
 use keel_proof::{Claim, Committee, Epoch, Hash, Height, Invalid, Lineage, Position, Quorum, RingId, Seal};
-use keel_proof::{Evidence, Role, ServerId, Verified, View};
+use keel_proof::{Evidence, ServerId, Verified, View};
 use keel_rules::{Executed, Rules};
 use keel_wire::ring::{Progress, ToMember, ToRing, Vote};
 use keel_wire::{Message, Tag};
@@ -57,6 +57,7 @@ const WINDOW: u64 = 256;
 
 /// Messages kept from each member that entered the next epoch a moment before we did.
 const EARLY_MESSAGES: usize = 16;
+const EARLY_MESSAGE_BYTES: usize = 256 * 1024;
 
 pub(crate) struct Seat {
     me: ServerId,
@@ -186,12 +187,7 @@ impl Seat {
             ToMember::Standing(standing) => self.on_standing(step, from, epoch, *standing)?,
             ToMember::Fetched { head, parcels } => self.on_fetched(step, from, head, parcels)?,
             // Any primary may be about to join.
-            _ if step
-                .context
-                .directory
-                .servers
-                .get(&from)
-                .is_none_or(|server| server.role != Role::Primary) => {}
+            _ if !step.is_primary(from) => {}
             ToMember::Fetch { head, above } => self.on_fetch(step, from, head, above),
             ToMember::Forward(update) if self.is_member() => self.on_forward(step, update),
             ToMember::Forward(_) => {}
@@ -205,13 +201,14 @@ impl Seat {
             ToMember::Vote(vote) => self.on_vote(step, from, vote),
             ToMember::Complain(view) => self.on_complaint(step, from, view),
             ToMember::ViewChange { signed, lock } => self.on_view_change(step, from, signed, lock)?,
-            ToMember::NewView(new_view) => self.on_new_view(step, new_view)?,
+            ToMember::NewView(new_view) => self.on_new_view(step, from, new_view)?,
         }
         Ok(())
     }
 
     fn keep_for_next_epoch(&mut self, from: ServerId, message: ToMember) {
-        if self.term.early.iter().filter(|(sender, _)| *sender == from).count() < EARLY_MESSAGES {
+        let small = borsh::object_length(&message).is_ok_and(|bytes| bytes <= EARLY_MESSAGE_BYTES);
+        if small && self.term.early.iter().filter(|(sender, _)| *sender == from).count() < EARLY_MESSAGES {
             self.term.early.push((from, message));
         }
     }

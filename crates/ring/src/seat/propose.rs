@@ -98,7 +98,7 @@ impl Seat {
             lead.in_flight.push_back((tip.height, step.instant()));
         }
         self.note_proposal(tip.height, tip.hash);
-        self.hold(step, tip.hash, parcel, executed);
+        self.hold(step, tip.hash, parcel, executed, false);
         Ok(())
     }
 

@@ -144,7 +144,7 @@ impl Seat {
             && let Some(Ok(executed)) = self.execute(step, &block, true)
             && saved_inline(&block, &executed).all(|(_, chunk, _)| step.context.disk.keeps(&chunk))
         {
-            self.chain.hold(hash, Held { block, executed, content_bytes: 0 });
+            self.chain.hold(hash, Held::new(block, executed, 0, None));
             self.keep_lock();
             self.finalize_known(step);
         }
@@ -227,8 +227,11 @@ impl Seat {
         if self.rejoin.is_done() {
             return;
         }
-        let votes =
-            standing.your_votes.iter().map(|vote| (epoch, Claim::Vote(vote.phase, vote.ballot), &vote.seal));
+        let votes = standing
+            .your_votes
+            .iter()
+            .take(2)
+            .map(|vote| (epoch, Claim::Vote(vote.phase, vote.ballot), &vote.seal));
         let changes = standing.your_view_change.iter();
         let changes = changes.map(|it| (epoch, Claim::ViewChange { view: it.view, lock: it.lock }, &it.seal));
         let quorums = standing.certificate.iter().map(|certificate| &certificate.0).chain(&standing.lock);

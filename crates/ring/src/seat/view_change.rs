@@ -205,8 +205,17 @@ impl Seat {
     }
 
     /// Rule V3, for the others.
-    pub(super) fn on_new_view(&mut self, step: &mut Step, new_view: NewView) -> Result<(), Invalid> {
+    pub(super) fn on_new_view(
+        &mut self,
+        step: &mut Step,
+        from: ServerId,
+        new_view: NewView,
+    ) -> Result<(), Invalid> {
         let NewView { view, changes, base } = new_view;
+        // Anyone can gather the statements, and could begin the view on a base that its leader lacks.
+        if self.term.committee.leader(view).server != from {
+            return Err(Invalid::Malformed("a new view from a member that does not lead it"));
+        }
         if view < self.term.view() || view == self.term.view() && self.term.promise.tip.is_some() {
             return Ok(());
         }

@@ -36,9 +36,11 @@ impl Seat {
     fn next_to_prepare(&self, step: &Step, tip: Tip) -> Option<Tip> {
         let proposals = self.term.proposed.range((Bound::Excluded(tip.height), Bound::Unbounded));
         proposals.map(|(&height, &hash)| Tip { height, hash }).find(|next| {
-            self.chain.executed(&next.hash).is_some_and(|executed| {
-                let (stamp, clock) = (executed.head.time, step.now.time);
-                stamp.since(clock).max(clock.since(stamp)) <= CLOCK_TOLERANCE
+            self.chain.block(&next.hash).is_some_and(|block| {
+                let (stamp, clock) = (block.head.time, step.now.time);
+                // The batch may have been fetched, and a handover's view becomes the next epoch's first.
+                block.batch.view == self.term.view()
+                    && stamp.since(clock).max(clock.since(stamp)) <= CLOCK_TOLERANCE
                     && self.chain.descends(next.hash, tip)
             })
         })

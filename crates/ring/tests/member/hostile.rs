@@ -1,0 +1,78 @@
+//! Attacks that once worked. See `journal/bugs-found.md`.
+
+use std::sync::Arc;
+
+use keel_machine::{Action, Peer};
+use keel_proof::catalog::{Record, User};
+use keel_proof::{
+    Block, Command, Epoch, Height, Mandate, Op, Order, ServerId, Succession, VersionNumber, View,
+};
+use keel_wire::ring::{Parcel, Progress, Standing, ToMember, ToRing};
+
+use crate::peers::{RING, SECONDARY, key, rekey};
+use crate::stage::{MOMENT, Stage};
+use crate::views::proposal;
+
+#[test]
+fn a_recovery_that_rests_on_some_other_order_crashes_nobody() {
+    let mut stage = Stage::new(3);
+    let directory = &stage.peers.rules.directory;
+    let order = Order::new(directory.cluster, Command::Fence { ring: RING, epoch: Epoch(0) });
+    let mandate = Mandate { charter: directory.founding.charter(), rotations: Vec::new(), order };
+    let successions = vec![Succession::Recovery(Box::new(mandate))];
+    stage.answer(&[SECONDARY, 0], Standing { successions, ..stage.standing() });
+    assert!(stage.attestation().is_some());
+}
+
+/// The liar's own statement completes its quorum, so it has one before the leader does.
+#[test]
+fn a_liar_cannot_begin_a_view_ahead_of_its_leader_and_so_make_it_resign() {
+    let mut stage = Stage::new(1);
+    stage.complain(&[0, 2, 3], 1);
+    stage.hear(0, stage.peers.new_view(1, &[(0, None), (1, None), (2, None)], None));
+    for honest in [2, 3] {
+        stage.hear(honest, stage.peers.view_change(honest, 1, None));
+    }
+    stage.run_for(MOMENT);
+    assert!(proposal(&stage).is_some());
+}
+
+/// A handover's view becomes the next epoch's first, and the last view there is can never be left. The
+/// leader proposes the head with a false batch, so that the members fetch the true one.
+#[test]
+fn a_leader_cannot_begin_the_next_epoch_in_a_view_of_its_choosing() {
+    let mut stage = Stage::new(3);
+    let head = stage.block_of(&stage.peers.genesis.clone(), u64::MAX, vec![rekey()]);
+    let block = Arc::new(Block { head: head.clone(), batch: Default::default() });
+    stage.hear(0, ToMember::Propose { view: View(0), parcel: Parcel { block, contents: Vec::new() } });
+    stage.run_for(MOMENT);
+    assert!(!stage.prepared(0, &head));
+}
+
+/// Any number of them may lie, and each would take a turn from the member that really is ahead.
+#[test]
+fn a_secondary_cannot_draw_a_members_inquiries() {
+    let mut stage = Stage::new(3);
+    let boast = Progress { ring: RING, epoch: Epoch(9), view: View(0), certified: Height(9), fit: true };
+    stage.receive(SECONDARY, ToRing::Pulse(vec![boast]));
+    stage.run_for(MOMENT);
+    let liar = Peer::Server(ServerId(SECONDARY));
+    assert!(!stage.actions.iter().any(|action| matches!(action, Action::Send(to, _) if *to == liar)));
+}
+
+/// Only the last block is proposed. The others are fetched, and claim to be of another view.
+#[test]
+fn a_leader_cannot_fill_memory_with_blocks_that_it_never_proposes() {
+    let mut stage = Stage::new(3);
+    let user = User { key: key("user", 0).public(), name: "x".repeat(64_000), revoked: false };
+    let publish = Command::Publish(vec![(VersionNumber(0), Record::User(user))]);
+    let bulky = Op::Order(Box::new(Order::new(stage.peers.rules.committee.cluster, publish)));
+    let (mut tip, mut taken) = (stage.peers.genesis.clone(), Vec::new());
+    for _ in 0..8 {
+        (0..10).for_each(|_| tip = stage.block_of(&tip, 7, vec![bulky.clone(); 30]));
+        tip = stage.child(&tip, 0);
+        stage.propose(0, &tip);
+        taken.push(stage.prepared(0, &tip));
+    }
+    assert!(taken[0] && !taken[7], "{taken:?}");
+}

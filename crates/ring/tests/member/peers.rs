@@ -1,0 +1,149 @@
+//! What the other members can make: blocks, votes, and the proofs built from them.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use keel_proof::map::MemoryNodes;
+use keel_proof::{Administrators, Block, Claim, Directory, Entry, Epoch, Founding, Hash, Head, Member, Op};
+use keel_proof::{Phase, Quorum, Request, RingId, RingPlan, Role, Seal, SecretKey, Server, ServerId, Site};
+use keel_proof::{SiteId, Time, Verifier, View};
+use keel_rules::{Executed, Rules};
+use keel_wire::ring::{NewView, Parcel, ToMember, ViewChange, Vote};
+
+pub const RING: RingId = RingId::CATALOG;
+pub const DAWN: Time = Time(1_800_000_000_000_000);
+
+/// Server `n` leads view `n`. There is one more server, a secondary.
+pub const MEMBERS: u32 = 4;
+pub const SECONDARY: u32 = MEMBERS;
+
+pub type Lock = Option<Arc<Quorum>>;
+
+pub struct Peers {
+    pub rules: Rules,
+    pub genesis: Head,
+    built: BTreeMap<Hash, (Option<Arc<Block>>, Executed)>,
+    requests: u64,
+}
+
+pub fn key(kind: &str, number: u32) -> SecretKey {
+    SecretKey::from_seed(Hash::of(kind, &number).0)
+}
+
+/// The operation that ends the first epoch, if a member asks for it.
+pub fn rekey() -> Op {
+    Op::Rekey { epoch: Epoch(0), voting: key("second voting", 0).public() }
+}
+
+/// A member may ask for this any number of times, and is owed a certified refusal.
+pub fn futile() -> Op {
+    Op::Rekey { epoch: Epoch(9), voting: key("second voting", 0).public() }
+}
+
+fn founding() -> Founding {
+    let site = |id: u32| SiteId((id % MEMBERS) as u16);
+    let identity = |id| key("identity", id).public();
+    let round_trips_ms = Vec::from_iter((0..MEMBERS).map(|other| (site(other), 30)));
+    let server = |id| Server {
+        id: ServerId(id),
+        name: format!("server{id}"),
+        site: site(id),
+        role: if id == SECONDARY { Role::Secondary } else { Role::Primary },
+        address: String::new(),
+        identity: identity(id),
+    };
+    let member = |id| Member {
+        server: ServerId(id),
+        site: site(id),
+        identity: identity(id),
+        voting: key("voting", id).public(),
+    };
+    Founding {
+        name: "scripted".into(),
+        time: DAWN,
+        administrators: Administrators { keys: [key("administrator", 0).public()].into(), threshold: 1 },
+        sites: (0..MEMBERS)
+            .map(|id| Site {
+                id: site(id),
+                name: format!("site{id}"),
+                round_trips_ms: round_trips_ms.clone(),
+            })
+            .collect(),
+        servers: (0..=SECONDARY).map(server).collect(),
+        rings: vec![RingPlan { ring: RING, members: (0..MEMBERS).map(member).collect() }],
+    }
+}
+
+impl Peers {
+    pub fn new() -> Self {
+        let directory = Arc::new(Directory::new(founding()).unwrap());
+        let committee = Arc::clone(&directory.rings[&RING]);
+        let rules = Rules { directory, committee, verifier: Verifier::default() };
+        let genesis = rules.genesis(Arc::new(MemoryNodes::default()));
+        let head = genesis.head.clone();
+        Self { rules, built: [(head.hash(), (None, genesis))].into(), genesis: head, requests: 0 }
+    }
+
+    /// A request under the identity key of `author`, unlike any other.
+    pub fn entry(&mut self, author: u32, time: Time, op: Op) -> Entry {
+        self.requests += 1;
+        let (author, committee) = (key("identity", author), &self.rules.committee);
+        let request = Request {
+            cluster: committee.cluster,
+            author: author.public(),
+            expires: time + Duration::from_secs(60),
+            nonce: self.requests,
+            key: committee.range.start.clone(),
+            op,
+        };
+        Entry { signed: request.sign(&author), receipts: Vec::new() }
+    }
+
+    /// A valid block of these operations.
+    pub fn build(&mut self, parent: &Head, view: u64, time: Time, ops: Vec<Op>) -> Head {
+        let mut draft = self.rules.draft(parent, &self.built[&parent.hash()].1.state, View(view), time);
+        for op in ops {
+            draft.push(self.entry(0, time, op)).unwrap();
+        }
+        let (block, executed) = draft.finish().unwrap();
+        let head = block.head.clone();
+        self.built.insert(head.hash(), (Some(Arc::new(block)), executed));
+        head
+    }
+
+    pub fn parcel(&self, head: &Hash) -> Option<Parcel> {
+        let block = self.built.get(head)?.0.clone()?;
+        Some(Parcel { contents: vec![Default::default(); block.batch.entries.len()], block })
+    }
+
+    pub fn seal(&self, by: u32, claim: Claim) -> Seal {
+        Seal::alone(&key("voting", by), &self.rules.committee.statement(claim))
+    }
+
+    pub fn vote(&self, by: u32, phase: Phase, view: u64, head: &Head) -> Vote {
+        let ballot = head.ballot(View(view));
+        Vote { phase, ballot, seal: self.seal(by, Claim::Vote(phase, ballot)) }
+    }
+
+    pub fn quorum(&self, voters: &[u32], phase: Phase, view: u64, head: &Head) -> Arc<Quorum> {
+        let votes = voters.iter().map(|by| (ServerId(*by), self.vote(*by, phase, view, head).seal)).collect();
+        Arc::new(Quorum { phase, view: View(view), head: head.clone(), votes })
+    }
+
+    fn statement(&self, by: u32, view: u64, lock: &Lock) -> ViewChange {
+        let (view, lock) = (View(view), lock.as_ref().map(|lock| lock.ballot()));
+        ViewChange { view, lock, seal: self.seal(by, Claim::ViewChange { view, lock }) }
+    }
+
+    pub fn view_change(&self, by: u32, view: u64, lock: Lock) -> ToMember {
+        ToMember::ViewChange { signed: self.statement(by, view, &lock), lock }
+    }
+
+    /// Rests on each of these members' statement of its lock, and names `base`, rightly or not.
+    pub fn new_view(&self, view: u64, locks: &[(u32, Lock)], base: Lock) -> ToMember {
+        let changes =
+            locks.iter().map(|(by, lock)| (ServerId(*by), self.statement(*by, view, lock))).collect();
+        ToMember::NewView(NewView { view: View(view), changes, base })
+    }
+}

@@ -1,0 +1,316 @@
+//! The member under test, with its clock, its signer and its vote log.
+//!
+//! Left alone, the others send their pulses and answer fetches. All else is up to the test.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use keel_machine::{Action, Context, Disk, Event, Input, Instant, Kept, Link, Machine, Notice, Now, Peer};
+use keel_machine::{Recovered, Ticket, Write};
+use keel_proof::content::ChunkId;
+use keel_proof::map::{MemoryNodes, NodeSource};
+use keel_proof::{Attestation, Blob, Entry, Epoch, Hash, Head, Height, Op, Phase, RingId, ServerId, View};
+use keel_ring::{Primary, first_record};
+use keel_wire::ring::{Asker, Progress, Standing, ToMember, ToRing, Update, ViewChange, Vote};
+use keel_wire::tree::ToTree;
+use keel_wire::{Message, Tag};
+
+use crate::peers::{DAWN, Lock, MEMBERS, Peers, RING, SECONDARY, futile, key};
+
+const STEP: Duration = Duration::from_millis(50);
+
+/// Long enough to fetch what is missing, and too short to lose patience with a leader.
+pub const MOMENT: Duration = Duration::from_millis(300);
+
+pub struct Stage {
+    pub peers: Peers,
+    pub now: Now,
+    /// The vote log, of which this many records would survive a power cut.
+    pub log: Vec<Blob>,
+    synced: usize,
+    /// All that the member has done since it last started.
+    pub actions: Vec<Action>,
+    /// While set, no sync ends, and no fetch is answered.
+    pub disk_is_stuck: bool,
+    pub blocks_are_withheld: bool,
+    /// What the others' pulses say that they have made final.
+    pub claimed_height: Height,
+    me: u32,
+    member: Primary,
+    sync: Option<Ticket>,
+}
+
+struct Empty;
+
+impl Disk for Empty {
+    fn nodes(&self, _: RingId) -> Arc<dyn NodeSource> {
+        Arc::new(MemoryNodes::default())
+    }
+
+    fn chunk(&self, _: &ChunkId) -> Option<Blob> {
+        None
+    }
+
+    fn kept(&self, _: &ChunkId) -> Option<Kept> {
+        None
+    }
+
+    fn kept_after(&self, _: Option<ChunkId>, _: usize) -> Vec<(ChunkId, Kept)> {
+        Vec::new()
+    }
+
+    fn nearly_full(&self) -> bool {
+        false
+    }
+}
+
+fn boot(peers: &Peers, me: u32, log: &[Blob], now: Now) -> Primary {
+    let context = Context {
+        me: ServerId(me),
+        identity: key("identity", me),
+        directory: Arc::clone(&peers.rules.directory),
+        verifier: peers.rules.verifier.clone(),
+        disk: Arc::new(Empty),
+        entropy: Hash::of("entropy", &now.time),
+        sign_time: Duration::ZERO,
+        sync_time: Duration::ZERO,
+    };
+    Primary::new(context, &Recovered { records: log.to_vec(), ..Recovered::default() }, now)
+}
+
+/// Running the member.
+impl Stage {
+    /// Server `me` of a new ring, ready to vote.
+    pub fn new(me: u32) -> Self {
+        let (peers, log) = (Peers::new(), vec![first_record(&key("voting", me))]);
+        let now = Now { instant: Instant::default(), time: DAWN };
+        let mut stage = Self {
+            member: boot(&peers, me, &log, now),
+            synced: log.len(),
+            actions: Vec::new(),
+            disk_is_stuck: false,
+            blocks_are_withheld: false,
+            claimed_height: Height(0),
+            sync: None,
+            peers,
+            now,
+            log,
+            me,
+        };
+        stage.run_for(STEP);
+        stage.answer_the_roll();
+        stage
+    }
+
+    /// Cuts the power, and starts the member again. It is then calling the roll.
+    pub fn restart(&mut self) {
+        self.log.truncate(self.synced);
+        (self.synced, self.sync) = (self.log.len(), None);
+        self.actions.clear();
+        self.member = boot(&self.peers, self.me, &self.log, self.now);
+        self.run_for(STEP);
+    }
+
+    pub fn run_for(&mut self, time: Duration) {
+        for _ in 0..time.div_duration_f64(STEP) as u32 {
+            self.now = Now { instant: self.now.instant + STEP, time: self.now.time + STEP };
+            let certified = self.claimed_height;
+            let progress = Progress { ring: RING, epoch: Epoch(0), view: View(0), certified, fit: true };
+            for other in self.others() {
+                self.receive(other, ToRing::Pulse(vec![progress]));
+            }
+        }
+    }
+
+    pub fn others(&self) -> Vec<u32> {
+        (0..MEMBERS).filter(|server| *server != self.me).collect()
+    }
+
+    pub fn receive(&mut self, from: u32, message: ToRing) {
+        self.handle(Input::Message(Peer::Server(ServerId(from)), Message::Ring(message)));
+    }
+
+    pub fn hear(&mut self, from: u32, message: ToMember) {
+        self.receive(from, ToRing::Member { ring: RING, epoch: Epoch(0), message });
+    }
+
+    fn handle(&mut self, input: Input) {
+        let mut inputs = vec![input];
+        while !inputs.is_empty() {
+            let mut out = Vec::new();
+            inputs.drain(..).for_each(|input| self.member.handle(self.now, input, &mut out));
+            self.member.poll(self.now, &mut out);
+            inputs.extend(out.iter().filter_map(|action| self.carry_out(action)));
+            self.actions.extend(out);
+            if let Some(ticket) = self.sync.take_if(|_| !self.disk_is_stuck) {
+                self.synced = self.log.len();
+                inputs.push(Input::Synced(ticket));
+            }
+        }
+    }
+
+    fn carry_out(&mut self, action: &Action) -> Option<Input> {
+        match action {
+            Action::Write(Write::Record(record)) => self.log.push(record.clone()),
+            Action::Sync(ticket) => self.sync = Some(*ticket),
+            Action::Sign(key, root) => return Some(Input::Signed(key.sign(root))),
+            Action::Send(to, Message::Ring(ToRing::Member { message: ToMember::Fetch { head, .. }, .. })) => {
+                let parcel = self.peers.parcel(head).filter(|_| !self.blocks_are_withheld)?;
+                let message = ToMember::Fetched { head: *head, parcels: vec![parcel] };
+                let fetched = ToRing::Member { ring: RING, epoch: Epoch(0), message };
+                return Some(Input::Message(*to, Message::Ring(fetched)));
+            }
+            _ => {}
+        }
+        None
+    }
+}
+
+/// What the others do. The member has dealt with each before it returns.
+impl Stage {
+    /// A block unlike any other, and so a fork if its parent has a child already.
+    pub fn child(&mut self, parent: &Head, view: u64) -> Head {
+        self.block_of(parent, view, vec![futile()])
+    }
+
+    pub fn block_of(&mut self, parent: &Head, view: u64, ops: Vec<Op>) -> Head {
+        self.peers.build(parent, view, self.now.time, ops)
+    }
+
+    /// A chain from the genesis.
+    pub fn chain<const N: usize>(&mut self, view: u64) -> [Head; N] {
+        let mut tip = self.peers.genesis.clone();
+        std::array::from_fn(|_| {
+            tip = self.child(&tip, view);
+            tip.clone()
+        })
+    }
+
+    pub fn propose(&mut self, view: u64, head: &Head) {
+        let parcel = self.peers.parcel(&head.hash()).unwrap();
+        self.hear(view as u32 % MEMBERS, ToMember::Propose { view: View(view), parcel });
+        self.run_for(MOMENT);
+    }
+
+    pub fn votes(&mut self, voters: &[u32], phase: Phase, view: u64, head: &Head) {
+        for voter in voters {
+            self.hear(*voter, ToMember::Vote(self.peers.vote(*voter, phase, view, head)));
+        }
+        self.run_for(MOMENT);
+    }
+
+    /// The others' proof that they prepared this head.
+    pub fn lock(&self, view: u64, head: &Head) -> Lock {
+        Some(self.peers.quorum(&self.others(), Phase::Prepare, view, head))
+    }
+
+    pub fn complain(&mut self, members: &[u32], view: u64) {
+        members.iter().for_each(|member| self.hear(*member, ToMember::Complain(View(view))));
+        self.run_for(STEP);
+    }
+
+    /// The view's leader begins it, on a lock that all the others report.
+    pub fn begin_view(&mut self, view: u64, base: Lock) {
+        let locks = Vec::from_iter(self.others().into_iter().map(|member| (member, base.clone())));
+        self.hear(view as u32 % MEMBERS, self.peers.new_view(view, &locks, base));
+        self.run_for(MOMENT);
+    }
+
+    /// An answer to the member's roll call, with nothing to show.
+    pub fn standing(&self) -> Standing {
+        let nonce = self.said().find_map(|message| match message {
+            ToMember::Inquire { nonce } => Some(*nonce),
+            _ => None,
+        });
+        Standing {
+            nonce: nonce.expect("a member calls the roll"),
+            successions: Vec::new(),
+            certificate: None,
+            lock: None,
+            your_votes: Vec::new(),
+            your_view_change: None,
+        }
+    }
+
+    pub fn answer(&mut self, members: &[u32], standing: Standing) {
+        members.iter().for_each(|member| self.hear(*member, ToMember::Standing(Box::new(standing.clone()))));
+        self.run_for(STEP);
+    }
+
+    pub fn answer_the_roll(&mut self) {
+        self.answer(&self.others(), self.standing());
+    }
+
+    pub fn submit(&mut self, entry: Entry) {
+        let client = Peer::Client(Link { number: 0, key: key("link", 0).public() });
+        let asker = Asker { tag: Tag(0), ring: RING, epoch: Epoch(0) };
+        let update = Update { entry, content: Blob::default() };
+        self.handle(Input::Message(client, Message::Ring(ToRing::Submit { asker, update })));
+    }
+
+    /// What the member tells a fresh read, if anything.
+    pub fn attestation(&mut self) -> Option<Attestation> {
+        let before = self.actions.len();
+        self.receive(SECONDARY, ToRing::Attest { ring: RING, nonce: Hash::default() });
+        self.run_for(STEP);
+        self.actions[before..].iter().find_map(|action| match action {
+            Action::Send(_, Message::Tree(ToTree::Attested { attestation, .. })) => Some(attestation.clone()),
+            _ => None,
+        })
+    }
+}
+
+/// What the member did.
+impl Stage {
+    pub fn said(&self) -> impl DoubleEndedIterator<Item = &ToMember> {
+        self.actions.iter().filter_map(|action| match action {
+            Action::Send(_, Message::Ring(ToRing::Member { message, .. }))
+            | Action::Broadcast(_, Message::Ring(ToRing::Member { message, .. })) => Some(message),
+            _ => None,
+        })
+    }
+
+    pub fn vote(&self, phase: Phase, view: u64, head: &Head) -> Option<Vote> {
+        self.said().find_map(|message| match message {
+            ToMember::Vote(vote) if (vote.phase, vote.ballot) == (phase, head.ballot(View(view))) => {
+                Some(vote.clone())
+            }
+            _ => None,
+        })
+    }
+
+    pub fn prepared(&self, view: u64, head: &Head) -> bool {
+        self.vote(Phase::Prepare, view, head).is_some()
+    }
+
+    pub fn committed(&self, view: u64, head: &Head) -> bool {
+        self.vote(Phase::Commit, view, head).is_some()
+    }
+
+    /// Its latest.
+    pub fn view_change(&self) -> Option<ViewChange> {
+        self.said().rev().find_map(|message| match message {
+            ToMember::ViewChange { signed, .. } => Some(signed.clone()),
+            _ => None,
+        })
+    }
+
+    /// Its latest.
+    pub fn complaint(&self) -> Option<View> {
+        self.said().rev().find_map(|message| match message {
+            ToMember::Complain(view) => Some(*view),
+            _ => None,
+        })
+    }
+
+    pub fn final_head(&self) -> Option<Head> {
+        self.actions.iter().rev().find_map(|action| match action {
+            Action::Tell(_, Event::Certified { snapshot, .. }) => Some(snapshot.certificate.head.clone()),
+            _ => None,
+        })
+    }
+
+    pub fn noticed(&self, what: &str) -> bool {
+        self.actions.iter().any(|action| matches!(action, Action::Notice(Notice::Rare(_, it)) if *it == what))
+    }
+}

@@ -1,0 +1,160 @@
+//! Rules P1, P2, C1 and C2, and the sync before every signature.
+
+use std::time::Duration;
+
+use keel_proof::Phase::{Commit, Prepare};
+use keel_proof::{MerklePath, View};
+use keel_wire::ring::{ToMember, Vote};
+
+use crate::stage::{MOMENT, Stage};
+
+#[test]
+fn each_phase_takes_2f_plus_1_true_votes() {
+    let mut stage = Stage::new(3);
+    let [a] = stage.chain(0);
+    stage.propose(0, &a);
+    for phase in [Prepare, Commit] {
+        stage.votes(&[0, 0], phase, 0, &a);
+        stage.hear(1, ToMember::Vote(stage.peers.vote(0, phase, 0, &a)));
+        stage.run_for(MOMENT);
+        assert_eq!((stage.committed(0, &a), stage.final_head()), (phase == Commit, None));
+        stage.votes(&[2], phase, 0, &a);
+    }
+    assert_eq!(stage.final_head(), Some(a));
+}
+
+#[test]
+fn only_the_views_leader_may_propose() {
+    let mut stage = Stage::new(3);
+    let [a] = stage.chain(0);
+    stage.hear(1, ToMember::Propose { view: View(0), parcel: stage.peers.parcel(&a.hash()).unwrap() });
+    stage.run_for(MOMENT);
+    assert!(!stage.prepared(0, &a));
+}
+
+#[test]
+fn a_stamp_far_from_the_members_clock_gets_no_vote() {
+    let (mut stage, off) = (Stage::new(3), Duration::from_secs(10));
+    let past = stage.peers.build(&stage.peers.genesis.clone(), 0, stage.now.time - off, Vec::new());
+    let future = stage.peers.build(&past, 0, stage.now.time + off, Vec::new());
+    for head in [past, future] {
+        stage.propose(0, &head);
+        assert!(!stage.prepared(0, &head));
+    }
+}
+
+#[test]
+fn p1_in_one_view_a_member_prepares_along_one_chain() {
+    let mut stage = Stage::new(3);
+    let ([a1, _, a3], [b1, b2]) = (stage.chain(0), stage.chain(0));
+    [&a1, &b1, &b2, &a3].into_iter().for_each(|head| stage.propose(0, head));
+    assert_eq!([&a1, &b1, &b2, &a3].map(|head| stage.prepared(0, head)), [true, false, false, true]);
+}
+
+#[test]
+fn p1_a_power_cut_does_not_free_a_member_of_its_chain() {
+    let mut stage = Stage::new(3);
+    let ([a1, a2], [b1]) = (stage.chain(0), stage.chain(0));
+    stage.propose(0, &a1);
+    stage.restart();
+    stage.answer_the_roll();
+    [&b1, &a2].into_iter().for_each(|head| stage.propose(0, head));
+    assert_eq!([&b1, &a2].map(|head| stage.prepared(0, head)), [false, true]);
+}
+
+/// `a2` may be saved. A vote for `a1` in the new view would outrank it in the next view change.
+#[test]
+fn p1_in_a_new_view_a_member_prepares_no_ancestor_of_the_base_and_no_rival() {
+    let mut stage = Stage::new(3);
+    let [a1] = stage.chain(1);
+    let (a2, b2) = (stage.child(&a1, 0), stage.child(&a1, 1));
+    let (b3, a3) = (stage.child(&b2, 1), stage.child(&a2, 1));
+    let a4 = stage.child(&a3, 1);
+    stage.begin_view(1, stage.lock(0, &a2));
+    [&a1, &b2, &b3, &a4].into_iter().for_each(|head| stage.propose(1, head));
+    assert_eq!([&a1, &b2, &b3, &a4].map(|head| stage.prepared(1, head)), [false, false, false, true]);
+}
+
+#[test]
+fn p2_a_member_that_was_fed_a_fork_comes_back_once_another_head_is_prepared() {
+    let mut stage = Stage::new(3);
+    let ([a1, a2], [b1]) = (stage.chain(0), stage.chain(0));
+    [&b1, &a2].into_iter().for_each(|head| stage.propose(0, head));
+    assert!(stage.prepared(0, &b1) && !stage.prepared(0, &a2));
+    stage.votes(&[0, 1, 2], Prepare, 0, &a1);
+    assert!(stage.prepared(0, &a2));
+}
+
+/// Going back to `a1` would let `a2` and `b3` both be prepared.
+#[test]
+fn p2_a_prepared_head_never_moves_the_tip_down() {
+    let mut stage = Stage::new(3);
+    let [a1, a2] = stage.chain(0);
+    let b2 = stage.child(&a1, 0);
+    let b3 = stage.child(&b2, 0);
+    [&a1, &a2].into_iter().for_each(|head| stage.propose(0, head));
+    stage.votes(&[0, 1], Prepare, 0, &a1);
+    stage.propose(0, &b3);
+    assert!(stage.prepared(0, &a2) && !stage.prepared(0, &b3));
+}
+
+#[test]
+fn c1_a_member_commits_only_a_head_whose_whole_chain_it_holds() {
+    let mut stage = Stage::new(3);
+    let [_, a2] = stage.chain(0);
+    stage.blocks_are_withheld = true;
+    stage.propose(0, &a2);
+    stage.votes(&[0, 1, 2], Prepare, 0, &a2);
+    assert!(!stage.prepared(0, &a2) && !stage.committed(0, &a2));
+    stage.blocks_are_withheld = false;
+    stage.run_for(MOMENT * 3);
+    assert!(stage.committed(0, &a2));
+}
+
+/// It has told the next leader that it has no lock.
+#[test]
+fn c1_a_member_commits_nothing_in_a_view_that_it_has_left() {
+    let mut stage = Stage::new(3);
+    let [a] = stage.chain(0);
+    stage.propose(0, &a);
+    stage.complain(&[0, 1, 2], 1);
+    stage.votes(&[0, 1, 2], Prepare, 0, &a);
+    assert!(stage.view_change().is_some() && !stage.committed(0, &a));
+}
+
+#[test]
+fn c2_the_lock_behind_a_commit_vote_outlives_a_power_cut() {
+    let mut stage = Stage::new(3);
+    let [a] = stage.chain(0);
+    stage.propose(0, &a);
+    stage.votes(&[0, 1], Prepare, 0, &a);
+    assert!(stage.committed(0, &a));
+    stage.restart();
+    stage.answer_the_roll();
+    stage.complain(&[0, 1, 2], 1);
+    assert_eq!(stage.view_change().unwrap().lock, Some(a.ballot(View(0))));
+}
+
+/// A client may have assembled the certificate from the commit votes.
+#[test]
+fn a_fresh_read_is_told_of_a_head_that_the_member_does_not_know_to_be_final() {
+    let mut stage = Stage::new(3);
+    let [a] = stage.chain(0);
+    stage.propose(0, &a);
+    stage.votes(&[0, 1], Prepare, 0, &a);
+    assert_eq!(stage.final_head(), None);
+    assert_eq!(stage.attestation().unwrap().position, a.ballot(View(0)).position);
+}
+
+#[test]
+fn no_signature_covers_a_vote_that_is_not_synced() {
+    let mut stage = Stage::new(3);
+    let [a] = stage.chain(0);
+    stage.disk_is_stuck = true;
+    stage.propose(0, &a);
+    assert_eq!(stage.attestation().unwrap().seal.path, MerklePath::default(), "it has a sibling");
+    assert_eq!(stage.vote(Prepare, 0, &a), None::<Vote>);
+    stage.disk_is_stuck = false;
+    stage.run_for(MOMENT);
+    assert!(stage.prepared(0, &a));
+}

@@ -1,0 +1,109 @@
+//! The watch on the leader, whose pulses say all along that it is well.
+
+use std::time::Duration;
+
+use keel_machine::Action;
+use keel_proof::Phase::Commit;
+use keel_proof::{Certificate, Entry, Hash, Head, Height, View};
+use keel_wire::Message;
+use keel_wire::ring::{Standing, ToMember, ToRing};
+
+use crate::peers::futile;
+use crate::stage::{MOMENT, Stage};
+
+/// Past the grace that follows a start.
+fn settled() -> (Stage, Head) {
+    let mut stage = Stage::new(3);
+    let mut tip = stage.peers.genesis.clone();
+    lead(&mut stage, &mut tip, 1, Duration::from_secs(3));
+    (stage, tip)
+}
+
+/// The leader has blocks of its own requests certified, in good time.
+fn lead(stage: &mut Stage, tip: &mut Head, entries: usize, time: Duration) {
+    let until = stage.now.time + time;
+    while stage.now.time < until {
+        *tip = stage.block_of(tip, 0, vec![futile(); entries]);
+        stage.propose(0, tip);
+        stage.votes(&[0, 1, 2], Commit, 0, tip);
+    }
+}
+
+fn request(stage: &mut Stage) -> Entry {
+    stage.peers.entry(1, stage.now.time, futile())
+}
+
+#[test]
+fn a_heartbeat_that_is_due_is_timed_like_a_request() {
+    let (mut stage, _) = settled();
+    assert_eq!(stage.complaint(), None);
+    stage.run_for(Duration::from_secs(2));
+    assert_eq!(stage.complaint(), Some(View(1)));
+}
+
+#[test]
+fn a_censored_request_is_complained_of_and_relayed_to_every_member() {
+    let (mut stage, mut tip) = settled();
+    let censored = request(&mut stage);
+    stage.submit(censored);
+    lead(&mut stage, &mut tip, 1, Duration::from_secs(1));
+    assert_eq!(stage.complaint(), Some(View(1)));
+    assert!(stage.prepared(0, &tip), "it keeps voting");
+    assert!(stage.actions.iter().any(|action| matches!(
+        action,
+        Action::Broadcast(to, Message::Ring(ToRing::Member { message: ToMember::Forward { .. }, .. }))
+            if to.len() == 3
+    )));
+}
+
+#[test]
+fn a_request_that_the_leader_may_refuse_starts_no_clock() {
+    let (mut stage, mut tip) = settled();
+    let mut forged = request(&mut stage);
+    forged.signed.request.nonce += 1;
+    let all_but_expired = stage.peers.entry(1, stage.now.time - Duration::from_secs(58), futile());
+    [forged, all_but_expired].into_iter().for_each(|entry| stage.submit(entry));
+    lead(&mut stage, &mut tip, 1, Duration::from_secs(2));
+    assert_eq!(stage.complaint(), None);
+}
+
+/// The leader keeps the ring at capacity with requests of its own.
+#[test]
+fn within_a_users_fair_share_being_busy_stops_no_clock() {
+    let (mut stage, mut tip) = settled();
+    let censored = request(&mut stage);
+    let flood = stage.block_of(&tip, 0, vec![futile(); 1000]);
+    tip = stage.block_of(&flood, 0, vec![futile(); 1000]);
+    [&flood, &tip].into_iter().for_each(|head| stage.propose(0, head));
+    stage.votes(&[0, 1, 2], Commit, 0, &tip);
+    stage.submit(censored);
+    lead(&mut stage, &mut tip, 1, Duration::from_millis(1500));
+    assert_eq!(stage.complaint(), Some(View(1)));
+}
+
+/// So serving one honest member serves them all.
+#[test]
+fn a_starved_member_gets_its_certificates_from_any_other() {
+    let (mut served, tip) = settled();
+    served.hear(1, ToMember::Inquire { nonce: Hash::default() });
+    let Some(ToMember::Standing(relayed)) = served.said().next_back() else { panic!("no answer") };
+    assert_eq!(relayed.certificate.as_ref().map(|certificate| &certificate.head), Some(&tip));
+
+    let mut starved = Stage::new(3);
+    let [_, a2] = starved.chain(0);
+    starved.actions.clear();
+    starved.claimed_height = Height(2);
+    starved.run_for(MOMENT);
+    let certificate = Some(Certificate(starved.peers.quorum(&[0, 1, 2], Commit, 0, &a2)));
+    starved.answer(&[1], Standing { certificate, ..starved.standing() });
+    starved.run_for(MOMENT);
+    assert_eq!(starved.final_head(), Some(a2));
+}
+
+#[test]
+fn a_deposed_leader_is_passed_over() {
+    let mut stage = Stage::new(2);
+    stage.begin_view(3, None);
+    stage.run_for(Duration::from_secs(3));
+    assert_eq!(stage.complaint(), Some(View(5)), "server 0 would lead view 4");
+}
