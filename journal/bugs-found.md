@@ -102,3 +102,17 @@
   the log alone could not prove the epoch.
 - **Fix.** Every start logs the lineage first.
 - **Test.** `an_epoch_learnt_from_a_copied_state_outlives_that_state` in `crates/sim/tests/restarts.rs`.
+## Seven that were found by reading the ring as an attacker
+
+The storms had missed all of them, since no planned attack sends just these messages. The tests are in
+`crates/ring/tests/member/`, but for the last but one. Each fix has a mutant that takes it out again.
+
+| symptom | cause | fix | test |
+|---|---|---|---|
+| Any server, even a secondary, could crash every primary with one message. | A `Standing` was asked for the last head of a recovery before that was verified, and the accessor panics on any other order. | Ask which epoch it claims to end, which can fail. | `a_recovery_that_rests_on_some_other_order_crashes_nobody` |
+| One liar could make every honest leader resign as it took office. | A `NewView` was taken from any member. A liar that withholds its own statement has 2f+1 first, and a leader whose view was begun for it does not lead. | Only the view's leader may send one. | `a_liar_cannot_begin_a_view_ahead_of_its_leader_and_so_make_it_resign` |
+| A lying leader could keep a ring for good, and then stop it. | A batch's view was checked only as it was proposed. The leader proposed a handover's head with a false batch, members fetched the true one, and its view, 2^64 - 1, became the next epoch's first. No view follows that. | Check the view of the block that is voted for. | `a_leader_cannot_begin_the_next_epoch_in_a_view_of_its_choosing` |
+| A lying leader could fill a member's memory. | The bound counted entries, which may have 64 KiB each, and only in blocks that named the current view. Fetched ancestors name any. | Weigh all that is taken without a quorum's word in a view, up to 128 MiB. The recent past is weighed too. | `a_leader_cannot_fill_memory_with_blocks_that_it_never_proposes` |
+| Lying secondaries could slow a member that had to catch up. | Their pulses were heard, and each that claimed a later epoch took a turn of its inquiries. | Pulses count only from primaries. | `a_secondary_cannot_draw_a_members_inquiries` |
+| A member could park a whole frame, 8 MiB, in each of thousands of vote slots. | Votes are kept before their seals are checked, and only the check bounded a seal's path. | A long path does not decode. Messages kept for the next epoch have a size limit too. | `an_endless_path_does_not_decode` |
+| Whoever saw one order of the administrators could take most of a ring's time. | Any request that carried a valid order or mandate had a user's guaranteed share, under any key. | A mandate counts only for its joiners, and an order only until it is carried out. | `an_order_earns_its_bearer_a_share_only_until_it_is_carried_out` |

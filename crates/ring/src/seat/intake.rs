@@ -5,9 +5,10 @@
 
 use std::time::Duration;
 
-use keel_machine::Link;
+use keel_machine::{Context, Link};
+use keel_proof::catalog::Record;
 use keel_proof::limits::{CLOCK_TOLERANCE, REQUEST_LIFETIME};
-use keel_proof::{Hash, Invalid, Op, Request, RequestKey, Right};
+use keel_proof::{Command, Hash, Invalid, Op, Request, RequestKey, Right, RingId, VersionNumber};
 use keel_wire::reply::{Declined, Reply};
 use keel_wire::ring::{Asker, ToMember, Update};
 
@@ -117,28 +118,28 @@ impl Seat {
     }
 
     /// Whether the author has a share of the ring's time. Execution alone decides what it may do.
-    fn is_entitled(&self, step: &Step, request: &Request) -> bool {
-        match &request.op {
-            Op::Rekey { .. } => {
-                return self.term.committee.members.iter().any(|member| member.identity == request.author);
-            }
+    ///
+    /// Anyone can copy the administrators' old orders, and wrap them under any number of keys.
+    fn is_entitled(&self, step: &Step, Request { cluster, author, key, op, .. }: &Request) -> bool {
+        let (Context { verifier, directory, .. }, state) = (step.context, &self.chain.last().state);
+        match op {
+            Op::Rekey { .. } => self.term.committee.members.iter().any(|member| member.identity == *author),
             Op::Join { mandate, .. } => {
-                return step.context.verifier.mandate(request.cluster, mandate).is_ok();
+                mandate.seating().is_some_and(|it| it.joiners().any(|joiner| joiner.identity == *author))
+                    && verifier.mandate(*cluster, mandate).is_ok()
             }
             Op::Order(order) => {
-                return step
-                    .context
-                    .verifier
-                    .order(request.cluster, &step.context.directory.administrators, order)
-                    .is_ok();
+                let Command::Publish(records) = &order.command else { return false };
+                let is_due = |(replaces, record): &(VersionNumber, Record)| {
+                    let latest = state.latest(&record.key());
+                    latest.is_ok_and(|latest| latest.map(|it| it.number).unwrap_or_default() == *replaces)
+                };
+                self.ring() == RingId::CATALOG
+                    && verifier.order(*cluster, &directory.administrators, order).is_ok()
+                    && records.first().is_some_and(is_due)
             }
-            _ => {}
+            _ => state.right(key.project, author).is_ok_and(|right| right >= Some(Right::Write)),
         }
-        self.chain
-            .last()
-            .state
-            .right(request.key.project, &request.author)
-            .is_ok_and(|right| right >= Some(Right::Write))
     }
 
     /// Whether a leader is obliged to take this request, wherever its clock stands within the tolerance.

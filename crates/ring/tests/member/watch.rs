@@ -4,26 +4,27 @@ use std::time::Duration;
 
 use keel_machine::Action;
 use keel_proof::Phase::Commit;
-use keel_proof::{Certificate, Entry, Hash, Head, Height, View};
+use keel_proof::catalog::Record;
+use keel_proof::{Certificate, Command, Entry, Hash, Head, Height, Op, Order, VersionNumber, View};
 use keel_wire::Message;
 use keel_wire::ring::{Standing, ToMember, ToRing};
 
-use crate::peers::futile;
+use crate::peers::{futile, key};
 use crate::stage::{MOMENT, Stage};
 
 /// Past the grace that follows a start.
 fn settled() -> (Stage, Head) {
     let mut stage = Stage::new(3);
     let mut tip = stage.peers.genesis.clone();
-    lead(&mut stage, &mut tip, 1, Duration::from_secs(3));
+    lead(&mut stage, &mut tip, Duration::from_secs(3));
     (stage, tip)
 }
 
 /// The leader has blocks of its own requests certified, in good time.
-fn lead(stage: &mut Stage, tip: &mut Head, entries: usize, time: Duration) {
+fn lead(stage: &mut Stage, tip: &mut Head, time: Duration) {
     let until = stage.now.time + time;
     while stage.now.time < until {
-        *tip = stage.block_of(tip, 0, vec![futile(); entries]);
+        *tip = stage.child(tip, 0);
         stage.propose(0, tip);
         stage.votes(&[0, 1, 2], Commit, 0, tip);
     }
@@ -46,7 +47,7 @@ fn a_censored_request_is_complained_of_and_relayed_to_every_member() {
     let (mut stage, mut tip) = settled();
     let censored = request(&mut stage);
     stage.submit(censored);
-    lead(&mut stage, &mut tip, 1, Duration::from_secs(1));
+    lead(&mut stage, &mut tip, Duration::from_secs(1));
     assert_eq!(stage.complaint(), Some(View(1)));
     assert!(stage.prepared(0, &tip), "it keeps voting");
     assert!(stage.actions.iter().any(|action| matches!(
@@ -63,8 +64,24 @@ fn a_request_that_the_leader_may_refuse_starts_no_clock() {
     forged.signed.request.nonce += 1;
     let all_but_expired = stage.peers.entry(1, stage.now.time - Duration::from_secs(58), futile());
     [forged, all_but_expired].into_iter().for_each(|entry| stage.submit(entry));
-    lead(&mut stage, &mut tip, 1, Duration::from_secs(2));
+    lead(&mut stage, &mut tip, Duration::from_secs(2));
     assert_eq!(stage.complaint(), None);
+}
+
+/// Or one old order would give a share of the ring to as many keys as its finder cares to make.
+#[test]
+fn an_order_earns_its_bearer_a_share_only_until_it_is_carried_out() {
+    for (replaces, timed) in [(0, false), (1, true)] {
+        let (mut stage, mut tip) = settled();
+        let directory = &stage.peers.rules.directory;
+        let record = Record::Administrators(directory.administrators.clone());
+        let order = Order::new(directory.cluster, Command::Publish(vec![(VersionNumber(replaces), record)]));
+        let op = Op::Order(Box::new(order.signed_by(&key("administrator", 0))));
+        let borne = stage.peers.entry(99, stage.now.time, op);
+        stage.submit(borne);
+        lead(&mut stage, &mut tip, Duration::from_secs(1));
+        assert_eq!(stage.complaint().is_some(), timed);
+    }
 }
 
 /// The leader keeps the ring at capacity with requests of its own.
@@ -77,7 +94,7 @@ fn within_a_users_fair_share_being_busy_stops_no_clock() {
     [&flood, &tip].into_iter().for_each(|head| stage.propose(0, head));
     stage.votes(&[0, 1, 2], Commit, 0, &tip);
     stage.submit(censored);
-    lead(&mut stage, &mut tip, 1, Duration::from_millis(1500));
+    lead(&mut stage, &mut tip, Duration::from_millis(1500));
     assert_eq!(stage.complaint(), Some(View(1)));
 }
 
