@@ -19,6 +19,7 @@ mod watch;
 
 mod bench;
 mod chain;
+mod credit;
 mod orphans;
 mod peers;
 mod pool;

@@ -18,6 +18,7 @@ use keel_proof::{Height, RequestKey, ServerId, View};
 use keel_wire::ring::{Progress, ToMember};
 
 use super::Seat;
+use super::credit::Credit;
 use super::peers::SILENCE;
 use super::propose::HEARTBEAT;
 use crate::step::Step;
@@ -52,6 +53,8 @@ pub(super) struct Watch {
     excused_until: Instant,
     last_certified: Instant,
     failed_leaders: usize,
+    credit: Credit,
+    next_relay: Instant,
     calm_since: Instant,
     /// One block at a time is timed, from our prepare vote, so the leader's own delays do not count.
     timed_block: Option<(Height, Instant)>,
@@ -70,6 +73,8 @@ impl Watch {
             complaints: BTreeMap::new(),
             excused_until: now,
             last_certified: now,
+            credit: Credit::full(now),
+            next_relay: now,
             failed_leaders: 0,
             calm_since: now,
             timed_block: None,
@@ -209,16 +214,15 @@ impl Seat {
         if self.term.promise.tip.is_none() {
             return self.watch.waited(now, Instant::default()) > bound + usual;
         }
-        if self.watch.waited(now, self.watch.last_certified + HEARTBEAT) > bound {
-            return true;
-        }
-        let Some(request) = self.overdue_request(step, bound) else { return false };
-        if self.may_complain(now)
-            && let Some(pending) = self.pool.get(&request)
+        let heartbeat = self.watch.waited(now, self.watch.last_certified + HEARTBEAT).saturating_sub(bound);
+        let overdue = self.overdue_request(step, bound);
+        if let Some(pending) = overdue.and_then(|(request, _)| self.pool.get(&request))
+            && self.watch.next_relay <= now
         {
+            self.watch.next_relay = now + COMPLAINT_SPACING;
             self.broadcast(step, ToMember::Forward(pending.update.clone()));
         }
-        true
+        !self.watch.credit.covers(now, overdue.map_or(heartbeat, |(_, lateness)| lateness.max(heartbeat)))
     }
 
     fn leader_is_silent(&self, now: Instant) -> bool {
@@ -226,18 +230,18 @@ impl Seat {
         self.term.leader() != self.me && self.watch.waited(now, last_fit) > SILENCE + self.stretch()
     }
 
-    /// The oldest request that the leader is late with, and has no excuse for.
-    fn overdue_request(&mut self, step: &Step, bound: Duration) -> Option<RequestKey> {
+    /// The oldest request that the leader is late with, and has no excuse for, and by how much.
+    fn overdue_request(&mut self, step: &Step, bound: Duration) -> Option<(RequestKey, Duration)> {
         let now = step.instant();
         let at_capacity = step.throughput.at_capacity(now);
         // At capacity the pipeline itself runs late, through no fault of the leader's.
         let bound = if at_capacity { bound * 3 } else { bound };
-        while let Some(&(_, request)) =
+        while let Some(&(at, request)) =
             self.pool.timed.front().filter(|(at, _)| self.watch.waited(now, *at) > bound)
         {
             let excused = self.pool.get(&request).is_none_or(|pending| at_capacity && !pending.guaranteed);
             if !excused && self.is_still_owed(step, &request) {
-                return Some(request);
+                return Some((request, self.watch.waited(now, at) - bound));
             }
             self.pool.timed.pop_front();
             self.pool.remove(&request);
@@ -294,6 +298,9 @@ impl Seat {
             self.bench.depose(now, leader, absent && !self.watch.cheated);
             let most = self.term.committee.faults() + STRETCHES.len();
             self.watch.failed_leaders = (self.watch.failed_leaders + 1).min(most);
+        }
+        if self.term.committee.leader(next).server != leader {
+            self.watch.credit = Credit::full(now);
         }
         self.watch.led |= leader == self.me;
         (self.watch.resigned, self.watch.cheated) = (false, false);
