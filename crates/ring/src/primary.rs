@@ -251,7 +251,15 @@ impl Machine for Primary {
             Input::Synced(ticket) => self.shared.sealer.synced(ticket),
             Input::Checkpointed(_) => self.checkpoints.stored(&mut self.shared.step(now, out)),
             Input::Signed(signature) => {
-                for (pledge, seal) in self.shared.sealer.signed(signature) {
+                let Shared { context, sealer, throughput } = &mut self.shared;
+                let sealed = sealer.signed(signature);
+                if let Some(since) = sealed.iter().map(|(pledge, _)| pledge.since).min() {
+                    throughput.sealed(
+                        now.instant,
+                        now.instant.since(since + (context.sign_time + context.sync_time) * 2),
+                    );
+                }
+                for (pledge, seal) in sealed {
                     self.on_sealed(now, pledge, seal, out);
                 }
             }

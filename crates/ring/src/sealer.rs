@@ -21,6 +21,7 @@ const WAITING_STATEMENTS: usize = 16 * 1024;
 pub(crate) struct Pledge {
     pub statement: Statement,
     pub audience: Audience,
+    pub since: Instant,
 }
 
 #[derive(Clone, Copy)]
@@ -68,8 +69,8 @@ impl Sealer {
     }
 
     /// Signs this for the members once everything written so far is synced.
-    pub fn after_sync(&mut self, statement: Statement) {
-        let pledge = Pledge { statement, audience: Audience::Members };
+    pub fn after_sync(&mut self, since: Instant, statement: Statement) {
+        let pledge = Pledge { since, statement, audience: Audience::Members };
         let ticket = self.sync_soon();
         self.unsynced.push_back((ticket, pledge));
     }
@@ -85,9 +86,9 @@ impl Sealer {
     }
 
     /// Signs a statement that rests on no unsynced write.
-    pub fn at_once(&mut self, statement: Statement, to: Peer, tag: Tag) {
+    pub fn at_once(&mut self, since: Instant, statement: Statement, to: Peer, tag: Tag) {
         if self.ready.len() < WAITING_STATEMENTS {
-            self.ready.push(Pledge { statement, audience: Audience::Asker(to, tag) });
+            self.ready.push(Pledge { since, statement, audience: Audience::Asker(to, tag) });
         }
     }
 

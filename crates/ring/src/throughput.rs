@@ -1,5 +1,5 @@
-//! Whether this server is working at capacity, judged from certified batches, which a leader cannot fake
-//! without doing the work.
+//! Whether this server is working at capacity, judged from what a leader cannot fake without doing the
+//! work: the batches that are certified, and how long our own votes take to sync and sign.
 
 use std::time::Duration;
 
@@ -17,11 +17,15 @@ const PERIOD: Duration = Duration::from_millis(250);
 /// An overloaded server works in fits and starts, so the verdict outlasts a slow period.
 const HOLD: Duration = Duration::from_secs(2);
 
+/// Votes that usually take this much longer than the operator allowed for show a server that cannot keep up.
+const STRAIN: Duration = Duration::from_millis(40);
+
 #[derive(Default)]
 pub(crate) struct Throughput {
     period_start: Instant,
     work: u64,
     busy_until: Instant,
+    usual_excess: Duration,
 }
 
 impl Throughput {
@@ -31,6 +35,13 @@ impl Throughput {
         }
         self.work += updates as u64 + bytes as u64 / BYTES_PER_UPDATE;
         if self.work * 1000 >= CAPACITY * PERIOD.as_millis() as u64 {
+            self.busy_until = now + HOLD;
+        }
+    }
+
+    pub fn sealed(&mut self, now: Instant, excess: Duration) {
+        self.usual_excess = (self.usual_excess * 15 + excess.min(STRAIN * 4)) / 16;
+        if self.usual_excess > STRAIN {
             self.busy_until = now + HOLD;
         }
     }

@@ -47,9 +47,10 @@ impl Inbox for Intake {
 fn entries(from: Peer, message: &Message) -> &[Entry] {
     match (from, message) {
         (Peer::Client(_), Message::Ring(ToRing::Submit { update, .. }))
-        | (Peer::Server(_), Message::Ring(ToRing::Member { message: ToMember::Forward(update), .. })) => {
-            std::slice::from_ref(&update.entry)
-        }
+        | (
+            Peer::Server(_),
+            Message::Ring(ToRing::Member { message: ToMember::Forward { update, .. }, .. }),
+        ) => std::slice::from_ref(&update.entry),
         (
             Peer::Server(_),
             Message::Ring(ToRing::Member { message: ToMember::Propose { parcel, .. }, .. }),

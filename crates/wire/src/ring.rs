@@ -54,7 +54,11 @@ pub enum ToMember {
         parcel: Parcel,
     },
     Vote(Vote),
-    Forward(Update),
+    /// `guaranteed`: the sender times the leader on it whatever the load.
+    Forward {
+        update: Update,
+        guaranteed: bool,
+    },
     /// "I would rather be in this view." The sender keeps voting.
     Complain(View),
     ViewChange {
@@ -140,7 +144,9 @@ impl ToRing {
     pub fn lane(&self) -> Lane {
         match self {
             Self::Submit { .. } | Self::Await { .. } | Self::Survey(_) | Self::Obey(..) => Lane::Batches,
-            Self::Member { message: ToMember::Propose { .. } | ToMember::Forward(_), .. } => Lane::Batches,
+            Self::Member { message: ToMember::Propose { .. } | ToMember::Forward { .. }, .. } => {
+                Lane::Batches
+            }
             Self::Member { message: ToMember::Fetched { .. }, .. } => Lane::Bulk,
             Self::Member { .. } | Self::Attest { .. } | Self::Pulse(_) => Lane::Votes,
         }

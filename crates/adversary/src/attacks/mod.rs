@@ -42,7 +42,7 @@ fn between_members(message: &Message) -> Option<(RingId, &ToMember)> {
 fn update_in(message: &Message) -> Option<(RingId, &Update)> {
     match message {
         Message::Ring(ToRing::Submit { asker, update }) => Some((asker.ring, update)),
-        Message::Ring(ToRing::Member { ring, message: ToMember::Forward(update), .. }) => {
+        Message::Ring(ToRing::Member { ring, message: ToMember::Forward { update, .. }, .. }) => {
             Some((*ring, update))
         }
         _ => None,

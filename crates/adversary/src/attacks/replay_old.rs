@@ -57,7 +57,10 @@ impl Tactic for ReplayOld {
             && let (Some(entry), Some(content)) =
                 (parcel.block.batch.entries.first(), parcel.contents.first())
         {
-            let again = ToMember::Forward(Update { entry: entry.clone(), content: content.clone() });
+            let again = ToMember::Forward {
+                update: Update { entry: entry.clone(), content: content.clone() },
+                guaranteed: true,
+            };
             let epoch = parcel.block.head.epoch;
             self.updates.hold(scene, from, Message::Ring(ToRing::Member { ring, epoch, message: again }));
         }

@@ -66,7 +66,9 @@ impl Tactic for FalseBusy {
         let tag = match &message {
             Message::Ring(ToRing::Submit { asker, .. }) => asker.tag,
             Message::Tree(ToTree::Read(read)) => read.tag,
-            Message::Ring(ToRing::Member { message: ToMember::Forward(_), .. }) => return scene.swallow(),
+            Message::Ring(ToRing::Member { message: ToMember::Forward { .. }, .. }) => {
+                return scene.swallow();
+            }
             _ => return Some(message),
         };
         scene.send(from, Message::Reply(tag, Reply::Declined(Declined::Busy)));

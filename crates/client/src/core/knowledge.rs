@@ -11,6 +11,7 @@ use keel_proof::{Cut, Placement, ServerId, SiteId, Succession, Verified, Verifie
 
 use super::Floor;
 use super::content::PoorRelays;
+use super::gate::Gate;
 use super::route::Route;
 use super::suspicion::Suspicion;
 use crate::{Error, Trouble};
@@ -31,6 +32,8 @@ pub struct Knowledge {
     servers: Servers,
     pub(crate) suspicion: Suspicion,
     pub(crate) poor_relays: PoorRelays,
+    /// The rings whose gates may have someone to admit.
+    pub(super) stirred: Vec<RingId>,
 }
 
 pub(crate) struct Ring {
@@ -41,6 +44,7 @@ pub(crate) struct Ring {
     view: View,
     /// What the network alone makes a save wait under this view's leader.
     pub save_time: Duration,
+    pub gate: Gate,
 }
 
 #[derive(Default)]
@@ -64,6 +68,7 @@ impl Knowledge {
             servers: Servers::default(),
             suspicion: Suspicion::new(),
             poor_relays: PoorRelays::default(),
+            stirred: Vec::new(),
         };
         knowledge.amend(directory);
         knowledge
@@ -230,7 +235,7 @@ impl Knowledge {
 
 impl Ring {
     fn new(lineage: Lineage) -> Self {
-        Self { lineage, cuts: Vec::new(), view: View(0), save_time: Duration::ZERO }
+        Self { lineage, cuts: Vec::new(), view: View(0), save_time: Duration::ZERO, gate: Gate::default() }
     }
 
     /// ⚠ The catalog's word outranks any chain of handovers, which the thief of old keys could have made.

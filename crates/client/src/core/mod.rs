@@ -7,6 +7,7 @@
 
 mod content;
 mod errand;
+mod gate;
 mod knowledge;
 mod lateness;
 mod read;
@@ -22,9 +23,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use keel_machine::{Instant, Now};
-use keel_proof::Receipt;
 use keel_proof::content::{Chunk, Content, Need};
 use keel_proof::{Blob, Directory, Found, Hash, Key, Outcome, Query, RequestKey, ServerId, SiteId, Verifier};
+use keel_proof::{Receipt, RingId};
 use keel_wire::reply::Reply;
 use keel_wire::tree::Span;
 use keel_wire::{Message, Tag};
@@ -33,6 +34,7 @@ use crate::{Certified, Error};
 pub use content::Window;
 use content::{Claim, Fetch, Save, Stock};
 use errand::{Errand, Step, Turn};
+use gate::AtTheGate;
 pub use knowledge::Knowledge;
 use read::Read;
 pub use session::{Floor, Prepared, Session};
@@ -125,6 +127,13 @@ struct Pending {
     began: Instant,
     timer: Instant,
     deadline: Instant,
+    passage: Option<Passage>,
+}
+
+/// Where a small update stands with its ring's gate.
+enum Passage {
+    Waiting(Session, Prepared),
+    Open(RingId),
 }
 
 impl Core {
@@ -154,16 +163,47 @@ impl Core {
     ) -> Tag {
         self.last_tag.0 += 1;
         let tag = self.last_tag;
+        let passage = match &operation {
+            Operation::Update(prepared) if prepared.request().large_content().is_none() => {
+                Some(Passage::Waiting(session.clone(), prepared.clone()))
+            }
+            _ => None,
+        };
         match Self::errand(&mut Turn { now, tag, knowledge: &mut self.knowledge, out }, session, operation) {
             Ok(errand) => {
                 let deadline = now.instant + patience;
-                self.pending.insert(tag, Pending { errand, began: now.instant, timer: deadline, deadline });
+                self.pending
+                    .insert(tag, Pending { errand, began: now.instant, timer: deadline, deadline, passage });
                 self.timers.insert((deadline, tag));
                 self.run(now, tag, out, |errand, turn| errand.advance(turn));
             }
             Err(error) => out.push(Output::Finished(tag, Err(error))),
         }
+        self.admit(now, out);
         tag
+    }
+
+    /// Begins the updates that their gates now have room for.
+    fn admit(&mut self, now: Now, out: &mut Vec<Output>) {
+        while let Some(&ring) = self.knowledge.stirred.last() {
+            let Some(tag) = self.knowledge.ring(ring).gate.admit() else {
+                self.knowledge.stirred.pop();
+                continue;
+            };
+            let waiting = self
+                .pending
+                .get_mut(&tag)
+                .and_then(|pending| Some((pending.passage.replace(Passage::Open(ring))?, pending)));
+            let Some((Passage::Waiting(session, prepared), pending)) = waiting else {
+                self.knowledge.ring(ring).gate.left();
+                continue;
+            };
+            let turn = &mut Turn { now, tag, knowledge: &mut self.knowledge, out };
+            pending.errand = Box::new(
+                Update::new(turn, session, prepared).expect("its ring was known when it was queued"),
+            );
+            self.run(now, tag, out, |errand, turn| errand.advance(turn));
+        }
     }
 
     fn errand(turn: &mut Turn, session: &Session, operation: Operation) -> Result<Box<dyn Errand>, Error> {
@@ -171,7 +211,12 @@ impl Core {
         Ok(match operation {
             Operation::Update(prepared) => match prepared.request().large_content() {
                 Some(content) => Box::new(Save::new(turn, session, prepared, content)?),
-                None => Box::new(Update::new(turn, session, prepared)?),
+                None => {
+                    let ring = turn.knowledge.ring_of(&prepared.request().key)?;
+                    turn.knowledge.ring(ring).gate.queue(prepared.request().author, turn.tag);
+                    turn.knowledge.stirred.push(ring);
+                    Box::new(AtTheGate(prepared))
+                }
             },
             Operation::Stock { key, chunk } => Box::new(Stock::new(turn, session, &key, chunk)?),
             Operation::Claim { key, content } => Box::new(Claim::new(turn, session, &key, content, None)?),
@@ -193,11 +238,16 @@ impl Core {
     pub fn cancel(&mut self, tag: Tag) {
         if let Some(pending) = self.pending.remove(&tag) {
             self.timers.remove(&(pending.timer, tag));
+            if let Some(Passage::Open(ring)) = pending.passage {
+                self.knowledge.ring(ring).gate.left();
+                self.knowledge.stirred.push(ring);
+            }
         }
     }
 
     pub fn receive(&mut self, now: Now, from: ServerId, tag: Tag, reply: Reply, out: &mut Vec<Output>) {
         self.run(now, tag, out, |errand, turn| errand.hear(turn, from, reply));
+        self.admit(now, out);
     }
 
     /// Tells that the link to a server broke or came back. Links count as up until told otherwise.
@@ -223,11 +273,13 @@ impl Core {
                 self.run(now, tag, out, |errand, turn| errand.advance(turn));
             }
         }
+        self.admit(now, out);
     }
 
     /// When to poll next.
     pub fn deadline(&self) -> Option<Instant> {
-        self.timers.first().map(|(at, _)| *at)
+        let admission = self.knowledge.stirred.first().map(|_| Instant::default());
+        admission.or(self.timers.first().map(|(at, _)| *at))
     }
 
     fn run(

@@ -17,7 +17,13 @@ use crate::{Certified, Error, Trouble};
 
 const FIRST_RESEND: Duration = Duration::from_secs(1);
 const LONGEST_RESEND: Duration = Duration::from_secs(3);
-const FIRST_BUSY_PAUSE: Duration = Duration::from_millis(50);
+/// Long enough to hear from the other members too.
+const FIRST_BUSY_PAUSE: Duration = Duration::from_millis(200);
+
+/// In a crowded ring every update is late, and showing each to every member would crowd it more. One in
+/// this many still is, which keeps the leader's clock running. The rest are given this much longer.
+const SAMPLE: u8 = 16;
+const CROWDED_PATIENCE: Duration = Duration::from_secs(2);
 
 pub(crate) struct Update {
     session: Session,
@@ -72,7 +78,14 @@ impl Update {
     fn begin(&mut self, turn: &mut Turn) {
         let (now, leader, faults) =
             (turn.now.instant, self.leader, turn.knowledge.committee(self.ring).faults());
-        if turn.knowledge.suspicion.suspects(now, leader, faults) || !turn.knowledge.is_usable(now, leader) {
+        let spared = turn.knowledge.ring(self.ring).gate.is_crowded(now)
+            && !turn.knowledge.draw().0[0].is_multiple_of(SAMPLE);
+        if spared {
+            self.late = self.late + CROWDED_PATIENCE;
+        }
+        if !spared && turn.knowledge.suspicion.suspects(now, leader, faults)
+            || !turn.knowledge.is_usable(now, leader)
+        {
             return self.submit_to_all(turn);
         }
         self.submit(turn, leader);
@@ -193,6 +206,7 @@ impl Update {
         let (excess, since_shown) = (excess(self.began), excess(self.shown.unwrap_or(self.began)));
         let faults = turn.knowledge.committee(self.ring).faults();
         turn.knowledge.suspicion.answered(turn.now.instant, self.leader, faults, excess, since_shown);
+        turn.knowledge.ring(self.ring).gate.answered(turn.now.instant);
         // A floor in the new epoch would hide a loss from this user's reads.
         if turn.knowledge.check_kept(self.ring, self.session.floor(self.ring)).is_ok() {
             self.session.saw(&outcome.certificate.head);
@@ -213,7 +227,9 @@ impl Update {
         if self.sent_in < Some(committee.epoch) {
             self.submit_to_all(turn);
         } else if busy {
-            self.busy.insert(from);
+            if self.busy.insert(from) && self.busy.len() == committee.faults() + 1 {
+                turn.knowledge.ring(self.ring).gate.turned_away(turn.now.instant);
+            }
             self.retry =
                 self.retry.or_else(|| Some(turn.back_off(FIRST_BUSY_PAUSE, self.retries, LONGEST_RESEND)));
         } else if self.rests_on(from) {
@@ -239,7 +255,11 @@ impl Errand for Update {
             turn.knowledge.suspicion.overdue(turn.now.instant, self.leader, excess);
             self.submit_to_all(turn);
         } else {
-            busy.into_iter().for_each(|server| self.submit(turn, server));
+            // Only the leader needs it. The others' answers are a sign of the load, and the next resend asks again.
+            let leader = turn.knowledge.ring(self.ring).leader();
+            if busy.contains(&leader) {
+                self.submit(turn, leader);
+            }
         }
         None
     }

@@ -10,7 +10,9 @@ use std::time::Duration;
 
 use keel_machine::{Action, Event, Instant, Part, Snapshot};
 use keel_proof::map::MissingNode;
-use keel_proof::{Certificate, Epoch, Hash, Height, Invalid, Phase, Quorum, ServerId, Succession, Verified};
+use keel_proof::{
+    Certificate, Epoch, Hash, Height, Invalid, Phase, Quorum, ServerId, Succession, Time, Verified,
+};
 use keel_wire::ring::{Parcel, Standing, ToMember};
 
 use super::Seat;
@@ -27,6 +29,10 @@ const FETCH_TIMEOUT: Duration = Duration::from_millis(500);
 /// What one peer may fetch from one ring, in bytes a microsecond, and how far it may run ahead of that.
 const SERVE_RATE: u64 = 64;
 const SERVE_BURST: Duration = Duration::from_millis(100);
+
+/// While proposals come at least this often, and trail the certificates by no more, the rest are on their
+/// way. Fetching them too would double the traffic just when it is heaviest.
+const FEEDING: Duration = Duration::from_millis(200);
 
 const INQUIRY_SPACING: Duration = Duration::from_millis(100);
 
@@ -49,6 +55,8 @@ pub(super) struct CatchUp {
     copying: Option<Instant>,
     damaged: bool,
     served_until: BTreeMap<ServerId, Instant>,
+    /// When we last executed a proposal, and its stamp.
+    fed: Option<(Instant, Time)>,
     /// A proposal came for a block that we held already.
     pub revisit: bool,
 }
@@ -96,6 +104,15 @@ impl CatchUp {
         Some(reached)
     }
 
+    pub fn fed(&mut self, now: Instant, stamp: Time) {
+        self.fed = Some((now, stamp));
+    }
+
+    fn is_being_fed(&self, now: Instant) -> bool {
+        let trails = |stamp| self.best.as_ref().is_some_and(|best| best.head.time.since(stamp) > FEEDING);
+        self.fed.is_some_and(|(at, stamp)| now.since(at) <= FEEDING && !trails(stamp))
+    }
+
     pub fn is_copying(&self) -> bool {
         self.copying.is_some()
     }
@@ -123,6 +140,7 @@ impl Seat {
         let noticed = self.catch_up.noticed.take();
         self.catch_up.noticed = self.wanted();
         if let Some(wanted) = self.catch_up.noticed
+            && !self.catch_up.is_being_fed(step.instant())
             && noticed.is_some_and(|noticed| self.first_missing(Height(u64::MAX), noticed.hash).is_some())
         {
             self.fetch(step, wanted);

@@ -82,7 +82,7 @@ impl Seat {
         let height = self.chain.height();
         self.term.tally.drop_long_before(height);
         self.term.proposed = self.term.proposed.split_off(&height.next());
-        self.term.lead.iter_mut().for_each(|lead| lead.certified(height));
+        self.term.lead.iter_mut().for_each(|lead| lead.flight.certified(step.instant(), height));
         self.watch.certified(step.instant(), height);
     }
 

@@ -131,10 +131,8 @@ impl Seat {
             step.out.push(Action::Write(Write::Chunk(chunk, contents[index].clone())));
         }
         step.log(self.ring(), SeatRecord::Block(block.clone()));
-        if block.batch.view == self.term.view() {
-            for (request, _) in &executed.outcomes {
-                self.pool.get_mut(request).into_iter().for_each(|pending| pending.proposed = true);
-            }
+        if self.term.proposed.get(&block.head.height) == Some(&hash) {
+            self.catch_up.fed(step.instant(), block.head.time);
         }
         let height = block.head.height;
         self.chain

@@ -10,10 +10,10 @@ use keel_proof::catalog::Record;
 use keel_proof::limits::{CLOCK_TOLERANCE, REQUEST_LIFETIME};
 use keel_proof::{Command, Hash, Invalid, Op, Request, RequestKey, Right, RingId, VersionNumber};
 use keel_wire::reply::{Declined, Reply};
-use keel_wire::ring::{Asker, ToMember, Update};
+use keel_wire::ring::{Asker, Update};
 
 use super::Seat;
-use super::pool::GUARANTEED;
+
 use super::waiters::Waiter;
 use crate::step::Step;
 
@@ -25,7 +25,7 @@ impl Seat {
     pub fn on_submit(&mut self, step: &mut Step, link: Link, asker: Asker, update: Update) {
         let request = update.entry.signed.request.request_key();
         if self.wait(step, request, Waiter { link, asker, early: false })
-            && let Err(declined) = self.take_in(step, request, update)
+            && let Err(declined) = self.take_in(step, request, update, false)
         {
             step.reply(link, asker.tag, Reply::Declined(declined));
         }
@@ -39,11 +39,14 @@ impl Seat {
         self.waiters.drop_link(link);
     }
 
-    pub(super) fn on_forward(&mut self, step: &mut Step, update: Update) {
+    pub(super) fn on_forward(&mut self, step: &mut Step, update: Update, guaranteed: bool) {
         let request = update.entry.signed.request.request_key();
         if self.pool.get(&request).is_none() && !self.is_decided(&request) {
             // The forwarder may be in another epoch, or have another time, so a refusal blames nobody.
-            _ = self.take_in(step, request, update);
+            _ = self.take_in(step, request, update, guaranteed);
+        }
+        if guaranteed {
+            self.pool.hurry(request);
         }
     }
 
@@ -67,11 +70,13 @@ impl Seat {
         matches!(self.chain.last().state.outcome(request), Ok(Some(_)))
     }
 
-    pub(super) fn take_in(
+    /// `vouched` says that another member counts it within a guaranteed share.
+    fn take_in(
         &mut self,
         step: &mut Step,
         request: RequestKey,
         update: Update,
+        vouched: bool,
     ) -> Result<(), Declined> {
         let author = update.entry.signed.request.author;
         match self.pool.get(&request) {
@@ -81,11 +86,10 @@ impl Seat {
         }
         // At capacity the leader is timed on the guaranteed share alone, and needs no copies of the rest.
         let following = self.term.leader() != self.me;
-        let excess = following
-            && step.throughput.at_capacity(step.instant())
-            && self.pool.held_by(&author) >= GUARANTEED;
+        let guaranteed = if following { self.pool.would_guarantee(&author) } else { vouched };
+        let excess = following && step.throughput.at_capacity(step.instant()) && !guaranteed;
         let stranger = !self.is_entitled(step, &update.entry.signed.request);
-        if excess || !self.pool.has_room(&author, stranger) {
+        if excess || !self.pool.has_room(&author, stranger, guaranteed) {
             return Err(Declined::Busy);
         }
         self.check_update(step, &update)
@@ -153,8 +157,9 @@ impl Seat {
 
     fn forward(&mut self, step: &mut Step, request: RequestKey) {
         let Some(pending) = self.pool.get(&request) else { return };
-        if !pending.proposed {
-            self.send(step, self.term.leader(), ToMember::Forward(pending.update.clone()));
+        let tip = self.term.promise.tip.and_then(|tip| self.chain.executed(&tip.hash));
+        if !tip.is_some_and(|tip| matches!(tip.state.outcome(&request), Ok(Some(_)))) {
+            self.send(step, self.term.leader(), pending.forward());
         }
         if !pending.stranger {
             self.pool.timed.push_back((step.instant(), request));

@@ -20,6 +20,7 @@ mod watch;
 mod bench;
 mod chain;
 mod credit;
+mod flight;
 mod orphans;
 mod peers;
 mod pool;
@@ -190,8 +191,10 @@ impl Seat {
             // Any primary may be about to join.
             _ if !step.is_primary(from) => {}
             ToMember::Fetch { head, above } => self.on_fetch(step, from, head, above),
-            ToMember::Forward(update) if self.is_member() => self.on_forward(step, update),
-            ToMember::Forward(_) => {}
+            ToMember::Forward { update, guaranteed } if self.is_member() => {
+                self.on_forward(step, update, guaranteed)
+            }
+            ToMember::Forward { .. } => {}
             message if epoch == current.next() && self.term.committee.member(from).is_ok() => {
                 self.keep_for_next_epoch(from, message)
             }
@@ -236,7 +239,7 @@ impl Seat {
 
     pub fn vouch(&self, step: &mut Step, claim: Claim, to: Peer, tag: Tag) {
         if self.may_vote(step) {
-            step.sealer.at_once(self.term.committee.statement(claim), to, tag);
+            step.sealer.at_once(step.now.instant, self.term.committee.statement(claim), to, tag);
         }
     }
 

@@ -7,19 +7,23 @@ use std::collections::{BTreeMap, VecDeque};
 
 use keel_machine::Instant;
 use keel_proof::{PublicKey, RequestKey, Time};
-use keel_wire::ring::Update;
+use keel_wire::ring::{ToMember, Update};
 
 const POOL_BYTES: usize = 96 * 1024 * 1024;
 
 /// What a request costs beside its content.
 const OVERHEAD_BYTES: usize = 2048;
 
-/// Requests waiting for the leader, beyond which it says "busy" to users above their share. About a
-/// tenth of a second's work: a longer queue would add waiting and no throughput.
-const QUEUE: usize = 2048;
+/// Requests waiting for the leader, beyond which it says "busy" to users above their share. A longer
+/// queue would add waiting and no throughput.
+const QUEUE: usize = 512;
 
-/// Every user may have this many requests here, whatever the load, and the leader is always timed on them.
-pub(super) const GUARANTEED: usize = 2;
+/// Whatever the load, a member times the leader on this many requests of each user, and this many in all.
+const GUARANTEED_EACH: usize = 2;
+const GUARANTEED: usize = 64;
+
+/// The leader takes guaranteed requests first, up to what all the members together may send.
+const URGENT: usize = GUARANTEED * keel_proof::limits::RING_MEMBERS;
 
 /// Requests from those with no right to write, which are owed a certified refusal and no more.
 const STRANGERS: usize = 128;
@@ -29,8 +33,8 @@ pub(super) struct Pending {
     pub stranger: bool,
     /// It came within its user's guaranteed share.
     pub guaranteed: bool,
-    /// It is in a block of this view.
-    pub proposed: bool,
+    /// It waits for us to propose it.
+    queued: bool,
 }
 
 #[derive(Default)]
@@ -39,16 +43,22 @@ pub(super) struct Pool {
     held_by: BTreeMap<PublicKey, usize>,
     bytes: usize,
     strangers: usize,
+    guaranteed: usize,
     /// For the leader: each user's requests in order of arrival, and whose turn it is.
     queues: BTreeMap<PublicKey, VecDeque<RequestKey>>,
     turns: VecDeque<PublicKey>,
     queued: usize,
+    urgent: VecDeque<RequestKey>,
     /// For the others: requests still to be forwarded, and those on which the leader's clock runs.
     pub to_forward: VecDeque<(Instant, RequestKey)>,
     pub timed: VecDeque<(Instant, RequestKey)>,
 }
 
 impl Pending {
+    pub fn forward(&self) -> ToMember {
+        ToMember::Forward { update: self.update.clone(), guaranteed: self.guaranteed }
+    }
+
     fn author(&self) -> PublicKey {
         self.update.entry.signed.request.author
     }
@@ -65,37 +75,37 @@ impl Pool {
         self.requests.get(request)
     }
 
-    pub fn get_mut(&mut self, request: &RequestKey) -> Option<&mut Pending> {
-        self.requests.get_mut(request)
-    }
-
     pub fn keys(&self) -> Vec<RequestKey> {
         self.requests.keys().copied().collect()
     }
 
-    pub fn held_by(&self, user: &PublicKey) -> usize {
+    fn held_by(&self, user: &PublicKey) -> usize {
         self.held_by.get(user).copied().unwrap_or(0)
     }
 
-    pub fn has_room(&self, user: &PublicKey, stranger: bool) -> bool {
+    pub fn would_guarantee(&self, user: &PublicKey) -> bool {
+        self.held_by(user) < GUARANTEED_EACH && self.guaranteed < GUARANTEED
+    }
+
+    pub fn has_room(&self, user: &PublicKey, stranger: bool, guaranteed: bool) -> bool {
         if stranger {
             return self.strangers < STRANGERS && self.bytes < POOL_BYTES / 2;
         }
-        if self.held_by(user) < GUARANTEED {
-            return self.bytes < POOL_BYTES;
+        if guaranteed {
+            return self.bytes < POOL_BYTES && self.urgent.len() < URGENT;
         }
         let queued = self.queues.get(user).map_or(0, VecDeque::len);
-        let within_share = self.queued < QUEUE || queued < QUEUE / (2 * self.queues.len());
-        within_share && self.bytes < POOL_BYTES * 3 / 4
+        let within_share = self.queued < 2 * QUEUE && queued <= QUEUE / (2 * self.queues.len().max(1));
+        (self.queued < QUEUE || within_share) && self.bytes < POOL_BYTES * 3 / 4
     }
 
     pub fn insert(&mut self, request: RequestKey, update: Update, stranger: bool) {
-        let mut pending = Pending { update, stranger, guaranteed: false, proposed: false };
-        let held = self.held_by.entry(pending.author()).or_default();
-        pending.guaranteed = *held < GUARANTEED;
-        *held += 1;
+        let guaranteed = !stranger && self.would_guarantee(&update.entry.signed.request.author);
+        let pending = Pending { update, stranger, guaranteed, queued: false };
+        *self.held_by.entry(pending.author()).or_default() += 1;
         self.bytes += pending.bytes();
         self.strangers += usize::from(stranger);
+        self.guaranteed += usize::from(guaranteed);
         assert!(self.requests.insert(request, pending).is_none(), "a request is pooled once");
     }
 
@@ -103,6 +113,7 @@ impl Pool {
         let Some(pending) = self.requests.remove(request) else { return };
         self.bytes -= pending.bytes();
         self.strangers -= usize::from(pending.stranger);
+        self.guaranteed -= usize::from(pending.guaranteed);
         let author = pending.author();
         match self.held_by(&author) {
             1 => self.held_by.remove(&author),
@@ -119,7 +130,9 @@ impl Pool {
     }
 
     pub fn enqueue(&mut self, request: RequestKey) {
-        let author = self.requests[&request].author();
+        let pending = self.requests.get_mut(&request).expect("only a pooled request is queued");
+        pending.queued = true;
+        let author = pending.author();
         let queue = self.queues.entry(author).or_default();
         if queue.is_empty() {
             self.turns.push_back(author);
@@ -128,12 +141,30 @@ impl Pool {
         self.queued += 1;
     }
 
+    /// Moves a request ahead of the queue, because a member is timing us on it.
+    pub fn hurry(&mut self, request: RequestKey) {
+        if self.urgent.len() < URGENT
+            && self.get(&request).is_some_and(|pending| pending.queued)
+            && !self.urgent.contains(&request)
+        {
+            self.urgent.push_back(request);
+        }
+    }
+
     pub fn any_queued(&self) -> bool {
         self.queued > 0
     }
 
-    /// The next request for the leader. It may have left the pool since it was queued.
     pub fn dequeue(&mut self) -> Option<RequestKey> {
+        loop {
+            let request = self.urgent.pop_front().or_else(|| self.next_in_turn())?;
+            if self.requests.get_mut(&request).is_some_and(|pending| std::mem::take(&mut pending.queued)) {
+                return Some(request);
+            }
+        }
+    }
+
+    fn next_in_turn(&mut self) -> Option<RequestKey> {
         let author = self.turns.pop_front()?;
         let queue = self.queues.get_mut(&author).expect("only users with a queue have a turn");
         let request = queue.pop_front();
@@ -148,7 +179,8 @@ impl Pool {
 
     /// Forgets who was told of what, for a new leader.
     pub fn reset(&mut self) {
-        self.requests.values_mut().for_each(|pending| pending.proposed = false);
+        self.requests.values_mut().for_each(|pending| pending.queued = false);
+        self.urgent.clear();
         self.queues.clear();
         self.turns.clear();
         self.queued = 0;

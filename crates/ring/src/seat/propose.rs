@@ -1,9 +1,7 @@
 //! Step 1, propose. The leader executes a batch on top of its last proposal and sends it with its head.
 //!
-//! It does not wait for earlier batches. When they are late it slows down instead, so that overload
-//! queues at the leader, where users take turns, and not in the pipeline, where everyone would wait.
+//! It does not wait for earlier batches, as long as there is room in flight.
 
-use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -13,6 +11,7 @@ use keel_proof::{Blob, Hash, Height, Outcome};
 use keel_rules::{Draft, Error};
 use keel_wire::ring::{Parcel, ToMember};
 
+use super::flight::{ENTRY_WEIGHT, Flight};
 use super::{Seat, WINDOW};
 use crate::record::Tip;
 use crate::step::Step;
@@ -23,49 +22,38 @@ pub(super) const HEARTBEAT: Duration = Duration::from_secs(1);
 /// A block costs every member some syncs and signature checks, so a busy leader spaces them out.
 const BLOCK_SPACING: Duration = Duration::from_millis(5);
 
-/// The spacing while the pipeline is late. Each new block also makes up for any votes that were lost.
+/// The spacing of empty blocks while the pipeline is late. They make up for any votes that were lost.
 const LATE_SPACING: Duration = Duration::from_millis(100);
 
-/// How much longer than the network needs a block may be in flight before the pipeline is late.
-const LATE_AFTER: Duration = Duration::from_millis(50);
-
 /// Keeps one ring's block from holding up this server's other rings for long.
-const BLOCK_ENTRIES: usize = 256;
+const BLOCK_WEIGHT: usize = 128 * ENTRY_WEIGHT;
 
 pub(super) struct Lead {
     tip: Tip,
     last_proposal: Option<Instant>,
-    /// When each block that is not yet final was proposed.
-    in_flight: VecDeque<(Height, Instant)>,
-    late_after: Duration,
-}
-
-impl Lead {
-    pub fn certified(&mut self, height: Height) {
-        self.in_flight.retain(|(of, _)| *of > height);
-    }
+    pub flight: Flight,
 }
 
 impl Seat {
     pub(super) fn take_the_lead(&mut self, step: &Step, base: Tip) {
-        let late_after = self.save_time(step) + LATE_AFTER;
         self.term.lead =
-            Some(Lead { tip: base, last_proposal: None, in_flight: VecDeque::new(), late_after });
+            Some(Lead { tip: base, last_proposal: None, flight: Flight::new(self.save_time(step)) });
     }
 
     pub(super) fn next_proposal(&self) -> Option<Instant> {
         let lead = self.term.lead.as_ref()?;
         let parent = &self.chain.executed(&lead.tip.hash)?.head;
         let epoch_is_ending = parent.handover.is_some() && parent.epoch == self.term.committee.epoch;
-        if epoch_is_ending || lead.in_flight.len() as u64 >= WINDOW || self.catch_up.is_damaged() {
+        if epoch_is_ending || lead.flight.blocks() as u64 >= WINDOW || self.catch_up.is_damaged() {
             return None;
         }
         let Some(last) = lead.last_proposal else { return Some(Instant::default()) };
-        let late_from = lead.in_flight.front().map(|(_, at)| *at + lead.late_after);
-        Some(match late_from {
-            Some(late) if self.pool.any_queued() && last < late => last + BLOCK_SPACING,
+        Some(match lead.flight.late_from() {
+            late if self.pool.any_queued() && lead.flight.room() > 0 => {
+                // Fewer and larger blocks are less work for members who are behind.
+                last + if late.is_some_and(|late| last >= late) { BLOCK_SPACING * 4 } else { BLOCK_SPACING }
+            }
             Some(late) => late.max(last + LATE_SPACING).min(last + HEARTBEAT),
-            None if self.pool.any_queued() => last + BLOCK_SPACING,
             None => last + HEARTBEAT,
         })
     }
@@ -83,11 +71,12 @@ impl Seat {
 
     fn propose_block(&mut self, step: &mut Step) -> Result<(), MissingNode> {
         let view = self.term.view();
-        let tip = self.term.lead.as_ref().expect("only a leader proposes").tip;
+        let lead = self.term.lead.as_ref().expect("only a leader proposes");
+        let (tip, room) = (lead.tip, lead.flight.room().min(BLOCK_WEIGHT));
         let parent = self.chain.executed(&tip.hash).expect("a leader holds its tip");
         let mut draft =
             self.rules(step).draft(&parent.head, &parent.state, view, step.now.time.max(parent.head.time));
-        let contents = self.fill(&mut draft)?;
+        let (contents, weight) = self.fill(&mut draft, room)?;
         let (block, executed) = draft.finish()?;
         let tip = Tip::from(&block.head);
         let parcel = Parcel { block: Arc::new(block), contents };
@@ -95,21 +84,22 @@ impl Seat {
         if let Some(lead) = &mut self.term.lead {
             lead.tip = tip;
             lead.last_proposal = Some(step.instant());
-            lead.in_flight.push_back((tip.height, step.instant()));
+            lead.flight.proposed(step.instant(), tip.height, weight);
         }
         self.note_proposal(tip.height, tip.hash);
         self.hold(step, tip.hash, parcel, executed, false);
         Ok(())
     }
 
-    /// Executes waiting requests into the draft, and returns their content.
-    fn fill(&mut self, draft: &mut Draft) -> Result<Vec<Blob>, MissingNode> {
-        let mut contents = Vec::new();
+    /// Executes waiting requests into the draft, and returns their content and weight.
+    fn fill(&mut self, draft: &mut Draft, room: usize) -> Result<(Vec<Blob>, usize), MissingNode> {
+        let (mut contents, mut weight) = (Vec::new(), 0);
         while !draft.is_closed()
-            && contents.len() < BLOCK_ENTRIES
+            && weight < room
             && let Some(request) = self.pool.dequeue()
         {
-            let Some(pending) = self.pool.get(&request) else { continue };
+            let pending = self.pool.get(&request).expect("only a pooled request is dequeued");
+            weight += ENTRY_WEIGHT + pending.update.content.len();
             match draft.push(pending.update.entry.clone()) {
                 Ok(Outcome::Saved(_)) => contents.push(pending.update.content.clone()),
                 Ok(_) => contents.push(Blob::default()),
@@ -118,7 +108,7 @@ impl Seat {
                 Err(Error::Missing(missing)) => return Err(missing),
             }
         }
-        Ok(contents)
+        Ok((contents, weight))
     }
 
     /// Returns whether this is the view's first proposal for the height.

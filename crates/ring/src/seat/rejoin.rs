@@ -292,6 +292,9 @@ impl Seat {
             op,
         };
         let entry = Entry { signed: request.sign(&step.context.identity), receipts: Vec::new() };
-        self.broadcast(step, ToMember::Forward(Update { entry, content: Blob::default() }));
+        self.broadcast(
+            step,
+            ToMember::Forward { update: Update { entry, content: Blob::default() }, guaranteed: true },
+        );
     }
 }

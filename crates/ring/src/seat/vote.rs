@@ -72,7 +72,7 @@ impl Seat {
     }
 
     pub(super) fn pledge(&self, step: &mut Step, claim: Claim) {
-        step.sealer.after_sync(self.term.committee.statement(claim));
+        step.sealer.after_sync(step.now.instant, self.term.committee.statement(claim));
     }
 
     /// Sends out a vote of ours, now synced and signed.

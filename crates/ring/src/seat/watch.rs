@@ -220,7 +220,7 @@ impl Seat {
             && self.watch.next_relay <= now
         {
             self.watch.next_relay = now + COMPLAINT_SPACING;
-            self.broadcast(step, ToMember::Forward(pending.update.clone()));
+            self.broadcast(step, pending.forward());
         }
         !self.watch.credit.covers(now, overdue.map_or(heartbeat, |(_, lateness)| lateness.max(heartbeat)))
     }

@@ -50,8 +50,8 @@ fn to_member(scene: &mut Scene, ring: RingId, message: &mut ToMember) {
         }
         ToMember::Vote(vote) if scene.dice.one_in(2) => vote.seal.signature.0[0] ^= 1,
         ToMember::Vote(vote) => vote.ballot.head = scene.dice.hash(),
-        ToMember::Forward(update) if scene.dice.one_in(2) => scene.dice.spoil(&mut update.content),
-        ToMember::Forward(update) => update.entry.signed.request.key.path.push('~'),
+        ToMember::Forward { update, .. } if scene.dice.one_in(2) => scene.dice.spoil(&mut update.content),
+        ToMember::Forward { update, .. } => update.entry.signed.request.key.path.push('~'),
         ToMember::ViewChange { signed, .. } => {
             if let Some(hidden) = view_change_without_lock(scene.insider, ring, signed.view) {
                 *message = hidden;

@@ -1,0 +1,119 @@
+//! How many updates a client has open with one ring. The rest wait here, and users take turns.
+//!
+//! Without it, each update that an overloaded ring turns away comes back, with its content, to every
+//! member, and the ring ends up doing nothing but saying "busy". The gate narrows only when f+1 members
+//! say so, or a lying leader could throttle its clients where no member is timing it.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use keel_machine::Instant;
+use keel_proof::{PublicKey, ServerId};
+use keel_wire::Tag;
+use keel_wire::reply::Reply;
+
+use super::Prepared;
+use super::errand::{Errand, Step, Troubles, Turn};
+use crate::Error;
+
+const FIRST_WIDTH: usize = 512;
+const LEAST_WIDTH: usize = 16;
+
+/// Longer than any save's round trips, so that one crowd narrows the gate once.
+const NARROWING_SPACING: Duration = Duration::from_millis(400);
+
+/// How long a ring counts as crowded. Meanwhile it takes this many answers to widen the gate by one.
+const CROWDED: Duration = Duration::from_secs(5);
+const CAUTIOUS_ANSWERS: usize = 8;
+
+pub(crate) struct Gate {
+    open: usize,
+    width: usize,
+    answers: usize,
+    narrowed: Option<Instant>,
+    waiting: BTreeMap<PublicKey, VecDeque<Tag>>,
+    turns: VecDeque<PublicKey>,
+}
+
+impl Default for Gate {
+    fn default() -> Self {
+        let (waiting, turns) = Default::default();
+        Self { open: 0, width: FIRST_WIDTH, answers: 0, narrowed: None, waiting, turns }
+    }
+}
+
+impl Gate {
+    pub fn queue(&mut self, user: PublicKey, tag: Tag) {
+        let queue = self.waiting.entry(user).or_default();
+        if queue.is_empty() {
+            self.turns.push_back(user);
+        }
+        queue.push_back(tag);
+    }
+
+    /// The next update that may go, which is open until it [`Self::left`].
+    pub fn admit(&mut self) -> Option<Tag> {
+        let user = self.turns.pop_front_if(|_| self.open < self.width)?;
+        let queue = self.waiting.get_mut(&user).expect("only users who wait have a turn");
+        let tag = queue.pop_front();
+        if queue.is_empty() {
+            self.waiting.remove(&user);
+        } else {
+            self.turns.push_back(user);
+        }
+        self.open += 1;
+        tag
+    }
+
+    pub fn left(&mut self) {
+        self.open -= 1;
+    }
+
+    pub fn answered(&mut self, now: Instant) {
+        self.answers += 1;
+        let earned = !self.is_crowded(now) || self.answers.is_multiple_of(CAUTIOUS_ANSWERS);
+        self.width += usize::from(earned && self.open > self.width / 2);
+    }
+
+    /// f+1 members have turned an update away.
+    pub fn turned_away(&mut self, now: Instant) {
+        if self.narrowed.is_none_or(|at| now.since(at) > NARROWING_SPACING) {
+            self.narrowed = Some(now);
+            self.width = (self.open.min(self.width) * 3 / 4).max(LEAST_WIDTH);
+        }
+    }
+
+    pub fn is_crowded(&self, now: Instant) -> bool {
+        self.narrowed.is_some_and(|at| now.since(at) < CROWDED)
+    }
+}
+
+/// Stands in for an update until the gate admits it.
+pub(crate) struct AtTheGate(pub Prepared);
+
+impl Errand for AtTheGate {
+    fn advance(&mut self, _: &mut Turn) -> Step {
+        None
+    }
+
+    fn hear(&mut self, _: &mut Turn, _: ServerId, _: Reply) -> Step {
+        None
+    }
+
+    fn lost(&mut self, _: &mut Turn, _: ServerId) -> Step {
+        None
+    }
+
+    fn wake(&self) -> Instant {
+        Instant(Duration::MAX)
+    }
+
+    /// Still unknown, since an earlier try may have sent the same request.
+    fn give_up(&mut self, turn: &mut Turn) -> Error {
+        let ring = turn.knowledge.ring_of(&self.0.request().key).ok();
+        let members: Vec<_> =
+            ring.iter().flat_map(|ring| turn.knowledge.committee(*ring).servers()).collect();
+        let account = Troubles::default().account(turn.knowledge, members);
+        Error::Unknown { request: self.0.request_key(), account }
+    }
+}
