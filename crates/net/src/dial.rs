@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::time::{Duration, Instant};
 
 use keel_proof::Server;
-use keel_wire::{FRAME_BYTES, Message};
+use keel_wire::{FRAME_BYTES, Lane, Message};
 use tokio::io::{AsyncRead, AsyncWriteExt};
 use tokio::sync::Notify;
 use tokio::task::AbortHandle;
@@ -67,6 +67,7 @@ struct Task {
     address: String,
     connector: TlsConnector,
     hello: Frame,
+    lane: Lane,
     meter: Arc<Meter>,
     traffic: Arc<Traffic>,
 }
@@ -84,6 +85,7 @@ impl Strand {
             shared: Arc::clone(&shared),
             address: to.address.clone(),
             connector: from.credentials.connector(to.identity),
+            lane: hello.lane,
             hello: Frame::of(&hello).expect("a greeting is small"),
             meter: Arc::clone(from.meter()),
             traffic,
@@ -149,6 +151,7 @@ impl Task {
 
     async fn converse(&self, on_event: &mut OnEvent) -> Result<Infallible, LinkError> {
         let stream = timeout(CONNECT, socket::connect(&self.address)).await??;
+        socket::suit_to(self.lane, &stream);
         let mut stream = timeout(HANDSHAKE, self.connector.connect(tls::any_name(), stream)).await??;
         stream.write_all(self.hello.bytes()).await?;
         stream.flush().await?;

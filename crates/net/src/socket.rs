@@ -5,6 +5,7 @@ use std::net::{SocketAddr, ToSocketAddrs};
 use std::sync::LazyLock;
 use std::time::Duration;
 
+use keel_wire::Lane;
 use socket2::{Domain, SockRef, Socket, TcpKeepalive, Type};
 use tokio::io::BufReader;
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
@@ -62,6 +63,20 @@ pub(crate) fn prepare(stream: TcpStream) -> io::Result<Stream> {
     #[cfg(target_os = "linux")]
     socket.set_tcp_user_timeout(Some(UNANSWERED))?;
     Ok(BufReader::with_capacity(READ_AHEAD_BYTES, stream))
+}
+
+/// Votes and batches come in bursts, at a rate set by the users. BBR, the default of many kernels, all but
+/// stops such a connection for 200 ms every ten seconds to measure its round trip. Reno does not, and every
+/// Linux allows it. On a path that loses packets BBR is the better choice, so the operator can say otherwise.
+pub(crate) fn suit_to(lane: Lane, stream: &Stream) {
+    static CONGESTION: LazyLock<String> =
+        LazyLock::new(|| std::env::var("KEEL_TCP_CONGESTION").unwrap_or_else(|_| "reno".into()));
+    #[cfg(target_os = "linux")]
+    if lane != Lane::Bulk
+        && let Err(error) = SockRef::from(stream.get_ref()).set_tcp_congestion(CONGESTION.as_bytes())
+    {
+        tracing::debug!("cannot use {} congestion control: {error}", *CONGESTION);
+    }
 }
 
 /// Buffers are sized before the TCP handshake, which fixes the window's scale.

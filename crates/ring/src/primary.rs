@@ -24,8 +24,8 @@ const TICK: Duration = Duration::from_millis(50);
 
 const PULSE: Duration = Duration::from_millis(100);
 
-/// A tick this late means that we were the slow one, and can blame nobody for the silence.
-const OWN_STALL: Duration = Duration::from_millis(150);
+/// A tick or a sync this late means that we are the slow one, and can blame nobody.
+const OWN_STALL: Duration = Duration::from_millis(80);
 
 /// After stepping down, for the requests that came to us to be forwarded and answered.
 const LINGER: Duration = Duration::from_millis(700);
@@ -195,7 +195,9 @@ impl Primary {
 
     fn tick(&mut self, now: Now, out: &mut Vec<Action>) {
         let step = &mut self.shared.step(now, out);
-        let stalled = now.instant.since(self.next_tick) > OWN_STALL;
+        let sync_due = step.sealer.unsynced_since().map(|since| since + step.context.sync_time * 2);
+        let stalled =
+            sync_due.into_iter().chain([self.next_tick]).any(|due| now.instant.since(due) > OWN_STALL);
         self.next_tick = now.instant + TICK;
         for seat in self.seats.values_mut() {
             seat.tick(step, stalled);

@@ -118,6 +118,11 @@ impl Sealer {
         }
     }
 
+    /// Since when the oldest unsynced vote has waited.
+    pub fn unsynced_since(&self) -> Option<Instant> {
+        self.unsynced.front().map(|(_, pledge)| pledge.since)
+    }
+
     pub fn deadline(&self) -> Option<Instant> {
         (self.signing.is_none() && !self.ready.is_empty()).then_some(self.next_seal)
     }

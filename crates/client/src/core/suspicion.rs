@@ -7,6 +7,9 @@
 //!
 //! A suspect that keeps every save just short of late would be cleared, and then sit on the next ones. So it
 //! stays suspect for as long as its usual delay stands out.
+//!
+//! A client that seldom saves would find out about a slow leader afresh each time. So a save that follows a
+//! quiet spell goes to every member too, which by its nature costs little.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -21,6 +24,8 @@ const MOST_ALLOWED: Duration = Duration::from_secs(2);
 /// How long a suspect's habit is held against it when no save shows more of it.
 const HABIT_MEMORY: Duration = Duration::from_secs(10);
 
+const QUIET_SPELL: Duration = Duration::from_secs(1);
+
 pub(crate) struct Suspicion {
     pub slack: Slack,
     /// The excess of saves over what the network costs.
@@ -30,6 +35,7 @@ pub(crate) struct Suspicion {
     /// The same, soon forgotten, so that one bad moment does not give a slow leader room for long.
     fresh_excuses: Peaks,
     habits: BTreeMap<ServerId, Habit>,
+    last_tried: BTreeMap<ServerId, Instant>,
 }
 
 #[derive(Default)]
@@ -61,6 +67,7 @@ impl Suspicion {
             excuses: peaks(5),
             fresh_excuses: peaks(1),
             habits: BTreeMap::new(),
+            last_tried: BTreeMap::new(),
         }
     }
 
@@ -74,6 +81,11 @@ impl Suspicion {
         let stood_out = self.habits.get(&leader).and_then(|habit| habit.stood_out);
         stood_out.is_some_and(|at| now.since(at) < HABIT_MEMORY)
             || delay >= self.slack.allowed() && delay >= self.slack.allowing(self.excuses.shared(now, faults))
+    }
+
+    /// Notes that a save goes to this leader. Returns whether it follows a quiet spell.
+    pub fn tries(&mut self, now: Instant, leader: ServerId) -> bool {
+        self.last_tried.insert(leader, now).is_none_or(|last| now.since(last) > QUIET_SPELL)
     }
 
     /// A save is still waiting.

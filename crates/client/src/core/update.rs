@@ -17,8 +17,7 @@ use crate::{Certified, Error, Trouble};
 
 const FIRST_RESEND: Duration = Duration::from_secs(1);
 const LONGEST_RESEND: Duration = Duration::from_secs(3);
-/// Long enough to hear from the other members too.
-const FIRST_BUSY_PAUSE: Duration = Duration::from_millis(200);
+const FIRST_BUSY_PAUSE: Duration = Duration::from_millis(50);
 
 /// In a crowded ring every update is late, and showing each to every member would crowd it more. One in
 /// this many still is, which keeps the leader's clock running. The rest are given this much longer.
@@ -41,7 +40,7 @@ pub(crate) struct Update {
     late: Instant,
     resend: Instant,
     resends: u32,
-    /// The members that said "busy", and when to try them again.
+    /// The members that have said "busy" since it last went to all, and when to try the leader again.
     busy: BTreeSet<ServerId>,
     retry: Option<Instant>,
     retries: u32,
@@ -83,7 +82,8 @@ impl Update {
         if spared {
             self.late = self.late + CROWDED_PATIENCE;
         }
-        if !spared && turn.knowledge.suspicion.suspects(now, leader, faults)
+        let untried = turn.knowledge.suspicion.tries(now, leader);
+        if !spared && (untried || turn.knowledge.suspicion.suspects(now, leader, faults))
             || !turn.knowledge.is_usable(now, leader)
         {
             return self.submit_to_all(turn);
@@ -104,6 +104,7 @@ impl Update {
         if self.neighbour(turn).is_none() {
             self.gather_votes(turn);
         }
+        self.busy.clear();
         self.shown.get_or_insert(turn.now.instant);
         self.resend = turn.back_off(FIRST_RESEND, self.resends, LONGEST_RESEND).max(self.late);
         self.resends += 1;
@@ -230,8 +231,10 @@ impl Update {
             if self.busy.insert(from) && self.busy.len() == committee.faults() + 1 {
                 turn.knowledge.ring(self.ring).gate.turned_away(turn.now.instant);
             }
-            self.retry =
-                self.retry.or_else(|| Some(turn.back_off(FIRST_BUSY_PAUSE, self.retries, LONGEST_RESEND)));
+            // Only the leader needs it again. The others' answers are a sign of the load.
+            if from == turn.knowledge.ring(self.ring).leader() && self.retry.is_none() {
+                self.retry = Some(turn.back_off(FIRST_BUSY_PAUSE, self.retries, LONGEST_RESEND));
+            }
         } else if self.rests_on(from) {
             self.submit_to_all(turn);
         }
@@ -246,7 +249,6 @@ fn rejects(trouble: &Trouble, epoch: Epoch) -> bool {
 
 impl Errand for Update {
     fn advance(&mut self, turn: &mut Turn) -> Step {
-        let busy = std::mem::take(&mut self.busy);
         self.retries += u32::from(self.retry.take().is_some());
         if self.sent_in.is_none() {
             self.begin(turn);
@@ -255,11 +257,8 @@ impl Errand for Update {
             turn.knowledge.suspicion.overdue(turn.now.instant, self.leader, excess);
             self.submit_to_all(turn);
         } else {
-            // Only the leader needs it. The others' answers are a sign of the load, and the next resend asks again.
             let leader = turn.knowledge.ring(self.ring).leader();
-            if busy.contains(&leader) {
-                self.submit(turn, leader);
-            }
+            self.submit(turn, leader);
         }
         None
     }

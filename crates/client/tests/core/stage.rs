@@ -17,7 +17,7 @@ pub struct Stage {
     pub core: Core,
     pub session: Session,
     pub now: Now,
-    tag: Tag,
+    pub tag: Tag,
     out: Vec<Output>,
 }
 

@@ -26,7 +26,15 @@ fn submits(servers: &[u32]) -> Sent {
 }
 
 impl Stage {
+    /// A save that follows another closely, as those of a busy client do.
     fn save(&mut self, ring: &Ring) -> Prepared {
+        self.lone_save(ring);
+        self.core.cancel(self.tag);
+        self.sent();
+        self.lone_save(ring)
+    }
+
+    fn lone_save(&mut self, ring: &Ring) -> Prepared {
         let (op, bytes) = (save_op(b"one"), b"one".to_vec().into());
         let prepared = self.session.prepare(self.now.time, 0, ring.key("a"), op, bytes).unwrap();
         self.start(Operation::Update(prepared.clone()));
@@ -92,6 +100,14 @@ fn a_save_goes_to_the_leader_and_is_awaited_where_the_answer_comes_first() {
     assert_eq!(from(HOME), submits(&[0]));
     assert_eq!(from(SiteId(2)), Sent { awaits: vec![20], ..submits(&[0]) });
     assert_eq!(from(FAR), Sent { early: MEMBERS.into(), ..submits(&[0]) });
+}
+
+#[test]
+fn a_save_after_a_quiet_spell_goes_to_every_member() {
+    let ring = Ring::new();
+    let mut stage = Stage::new(&ring, HOME, owner());
+    let prepared = stage.lone_save(&ring);
+    assert_eq!(stage.told(&prepared), submits(&MEMBERS));
 }
 
 #[test]

@@ -120,6 +120,7 @@ impl<I: Inbox> Acceptor<I> {
             Ok(hello) => hello,
             Err(refusal) => return Err(refuse(connection, refusal).await),
         };
+        socket::suit_to(hello.lane, connection.get_ref().0);
         let path = self.wan.clone().map(|wan| Path { wan, dialer: hello.dialer });
         if let Some(path) = &path {
             path.handshake().await.ok_or(LinkError::Closed)?;

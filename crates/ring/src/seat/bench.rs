@@ -13,7 +13,7 @@ use keel_proof::ServerId;
 const ABSENT: Duration = Duration::from_secs(3);
 
 /// For a leader that was there and did not serve. Each try that it gets costs a few slow saves.
-const NEGLIGENT: Duration = Duration::from_secs(30);
+const NEGLIGENT: Duration = Duration::from_secs(55);
 
 const LONGEST: Duration = Duration::from_secs(24 * 3600);
 

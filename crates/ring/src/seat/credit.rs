@@ -1,8 +1,8 @@
-//! How much lateness a leader is forgiven.
+//! How long a leader may be late with the requests beyond users' guaranteed shares.
 //!
-//! An honest leader is late now and then: a packet is lost, a disk hiccups, or a burst meets connections
-//! that have gone cold. Deposing it then makes things worse, for its successor's connections are colder
-//! still. So it has a little credit, which it spends while it is late and earns back far more slowly.
+//! A burst meets a small window and cold connections, and for a moment an honest leader looks slow.
+//! Deposing it would make things worse, for its successor's connections are colder still. So it has a
+//! little credit, which it spends while it is late and earns back far more slowly.
 
 use std::time::Duration;
 
@@ -12,9 +12,6 @@ const FULL: Duration = Duration::from_millis(1000);
 
 /// A leader can be late for one part in this many of the time, which stays out of the slowest 1%.
 const EARNED_ONE_IN: u32 = 200;
-
-/// No credit covers being later than this.
-const UNFORGIVABLE: Duration = Duration::from_millis(400);
 
 pub(super) struct Credit {
     left: Duration,
@@ -30,6 +27,6 @@ impl Credit {
     pub fn covers(&mut self, now: Instant, lateness: Duration) -> bool {
         let passed = now.since(std::mem::replace(&mut self.as_of, now));
         self.left = (self.left + passed / EARNED_ONE_IN).min(FULL).saturating_sub(passed.min(lateness));
-        lateness.is_zero() || lateness <= UNFORGIVABLE && !self.left.is_zero()
+        lateness.is_zero() || !self.left.is_zero()
     }
 }

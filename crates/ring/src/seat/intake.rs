@@ -162,7 +162,7 @@ impl Seat {
             self.send(step, self.term.leader(), pending.forward());
         }
         if !pending.stranger {
-            self.pool.timed.push_back((step.instant(), request));
+            self.pool.timed(pending.guaranteed).push_back((step.instant(), request));
         }
     }
 
@@ -186,9 +186,7 @@ impl Seat {
         while let Some((_, request)) = self.pool.to_forward.pop_front_if(|(due, _)| *due <= step.instant()) {
             self.forward(step, request);
         }
-        while self.pool.timed.front().is_some_and(|(_, request)| self.pool.get(request).is_none()) {
-            self.pool.timed.pop_front();
-        }
+
         let expired = step.now.time - CLOCK_TOLERANCE;
         self.pool.drop_expired(expired);
         self.waiters.drop_expired(expired);

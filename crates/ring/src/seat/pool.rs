@@ -51,7 +51,7 @@ pub(super) struct Pool {
     urgent: VecDeque<RequestKey>,
     /// For the others: requests still to be forwarded, and those on which the leader's clock runs.
     pub to_forward: VecDeque<(Instant, RequestKey)>,
-    pub timed: VecDeque<(Instant, RequestKey)>,
+    timed: [VecDeque<(Instant, RequestKey)>; 2],
 }
 
 impl Pending {
@@ -151,6 +151,13 @@ impl Pool {
         }
     }
 
+    /// When the leader's clock started on each request of this kind, oldest first.
+    pub fn timed(&mut self, guaranteed: bool) -> &mut VecDeque<(Instant, RequestKey)> {
+        let timed = &mut self.timed[usize::from(guaranteed)];
+        while timed.pop_front_if(|(_, request)| !self.requests.contains_key(request)).is_some() {}
+        timed
+    }
+
     pub fn any_queued(&self) -> bool {
         self.queued > 0
     }
@@ -185,6 +192,6 @@ impl Pool {
         self.turns.clear();
         self.queued = 0;
         self.to_forward.clear();
-        self.timed.clear();
+        self.timed = Default::default();
     }
 }

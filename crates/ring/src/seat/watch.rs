@@ -214,15 +214,17 @@ impl Seat {
         if self.term.promise.tip.is_none() {
             return self.watch.waited(now, Instant::default()) > bound + usual;
         }
-        let heartbeat = self.watch.waited(now, self.watch.last_certified + HEARTBEAT).saturating_sub(bound);
         let overdue = self.overdue_request(step, bound);
-        if let Some(pending) = overdue.and_then(|(request, _)| self.pool.get(&request))
-            && self.watch.next_relay <= now
-        {
+        let lateness = overdue.map_or(Duration::ZERO, |(_, lateness)| lateness);
+        let covered = self.watch.credit.covers(now, lateness);
+        let pending = overdue.and_then(|(request, _)| self.pool.get(&request));
+        if let Some(pending) = pending.filter(|_| self.watch.next_relay <= now) {
             self.watch.next_relay = now + COMPLAINT_SPACING;
             self.broadcast(step, pending.forward());
         }
-        !self.watch.credit.covers(now, overdue.map_or(heartbeat, |(_, lateness)| lateness.max(heartbeat)))
+        let missed_heartbeat = self.watch.waited(now, self.watch.last_certified + HEARTBEAT) > bound;
+        let late = missed_heartbeat || !covered || pending.is_some_and(|pending| pending.guaranteed);
+        late && step.throughput.is_alone_in_being_late(now, self.term.leader())
     }
 
     fn leader_is_silent(&self, now: Instant) -> bool {
@@ -230,21 +232,24 @@ impl Seat {
         self.term.leader() != self.me && self.watch.waited(now, last_fit) > SILENCE + self.stretch()
     }
 
-    /// The oldest request that the leader is late with, and has no excuse for, and by how much.
+    /// A request that the leader is late with and has no excuse for, a guaranteed one if any, and by how much.
     fn overdue_request(&mut self, step: &Step, bound: Duration) -> Option<(RequestKey, Duration)> {
         let now = step.instant();
         let at_capacity = step.throughput.at_capacity(now);
         // At capacity the pipeline itself runs late, through no fault of the leader's.
         let bound = if at_capacity { bound * 3 } else { bound };
-        while let Some(&(at, request)) =
-            self.pool.timed.front().filter(|(at, _)| self.watch.waited(now, *at) > bound)
-        {
-            let excused = self.pool.get(&request).is_none_or(|pending| at_capacity && !pending.guaranteed);
-            if !excused && self.is_still_owed(step, &request) {
-                return Some((request, self.watch.waited(now, at) - bound));
+        for guaranteed in [true, false] {
+            while let Some(&(at, request)) = self.pool.timed(guaranteed).front() {
+                let lateness = self.watch.waited(now, at).saturating_sub(bound);
+                if lateness.is_zero() {
+                    break;
+                }
+                if (guaranteed || !at_capacity) && self.is_still_owed(step, &request) {
+                    return Some((request, lateness));
+                }
+                self.pool.timed(guaranteed).pop_front();
+                self.pool.remove(&request);
             }
-            self.pool.timed.pop_front();
-            self.pool.remove(&request);
         }
         None
     }
