@@ -116,3 +116,17 @@ The storms had missed all of them, since no planned attack sends just these mess
 | Lying secondaries could slow a member that had to catch up. | Their pulses were heard, and each that claimed a later epoch took a turn of its inquiries. | Pulses count only from primaries. | `a_secondary_cannot_draw_a_members_inquiries` |
 | A member could park a whole frame, 8 MiB, in each of thousands of vote slots. | Votes are kept before their seals are checked, and only the check bounded a seal's path. | A long path does not decode. Messages kept for the next epoch have a size limit too. | `an_endless_path_does_not_decode` |
 | Whoever saw one order of the administrators could take most of a ring's time. | Any request that carried a valid order or mandate had a user's guaranteed share, under any key. | A mandate counts only for its joiners, and an order only until it is carried out. | `an_order_earns_its_bearer_a_share_only_until_it_is_carried_out` |
+
+## A follower blamed honest parents after a recovery that went back
+
+- **Symptom.** After the administrators recovered a ring from a head below a secondary's, that secondary stayed behind.
+- **Cause.** It ordered heads by height alone, and a push without blocks did not carry the recovery that would verify it.
+- **Fix.** Heads order by epoch first. A later epoch that does not build on our head starts a copy (a0b05ac).
+- **Test.** `followers_go_through_a_recovery_even_one_that_loses_their_head` in `crates/tree/tests/tree/following.rs`.
+
+## A member copied a state twice
+
+- **Symptom.** A second copy began just as the first was done. After damage it would have read all content again.
+- **Cause.** The ring part repeats `Behind` until it is answered, and a repeat crossed the answer.
+- **Fix.** The tree ignores a `Behind` for 200 ms after a `Copied` (25cdff8).
+- **Test.** `a_wiped_member_copies_the_state_and_all_content_across_a_handover` in `crates/tree/tests/tree/copying.rs`.

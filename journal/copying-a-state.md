@@ -1,0 +1,32 @@
+# Copying a state
+
+An empty secondary, or a member that lost its disk, takes a certified state from a peer that it does not trust, while the
+ring goes on. It descends the Merkle map from the certified root and fetches what it lacks. The question is when it may
+stop descending.
+
+| rule | trouble |
+|---|---|
+| at any node that is on our disk | A broken copy leaves nodes whose content never came. A member would then vote without the bytes. |
+| never: walk it all, reading our disk where we can | Right, but a member that was away for a minute reads its whole map, and again in each round. |
+| at nodes that this copy has finished | A set that grows with the map, and is empty after a restart. |
+| at a stored node whose serial is at most that of a root that we hold whole (kept) | None found. |
+
+Only the last was built. The map numbers its nodes so that a disk can delete them without counting references, and a
+dropped node never returns. So a node of the new state that is no younger than our old root was in our old state. That
+one comparison replaces the set, and makes each further round of a long copy cost only what changed. After damage, or a
+recovery that went back, there is no such root and everything is walked. The first rule's trouble has a test:
+`nodes_left_by_a_broken_copy_do_not_vouch_for_their_content`.
+
+**A wrong guess:** that a chunk which the disk says it keeps can be skipped. It may be another part's write that is not yet
+synced. The copy now writes it again, and the disk drops the duplicate.
+
+Nodes come from one source, which pins its state. Content needs no pin, so it comes from the three nearest members at
+once. A source gives at most 64 MB/s to all its copiers together. That figure is a guess at what leaves saves unharmed, and
+will be too low for a fast disk on a fast link.
+
+## Measured
+
+`quiet.toml` at half load with 14,000 files (about 120 MB), one run on a busy 32-core machine. The primary at boston was
+wiped. It had copied every ring with its content about 1.7 s after it started, and voted under its new key in all of them
+about 0.8 s later. Then all 16 secondaries were wiped at once: no read failed, and in those 5 s the p99 excess of saves
+was 130 ms, against 72 ms before and 137 ms after. Neither has been measured at peak, or with a large map.
