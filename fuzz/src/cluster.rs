@@ -91,7 +91,7 @@ impl Cluster {
         steps.push((3, file(0), Op::Rekey { epoch: Epoch(0), voting: key(6).public() }));
 
         let list =
-            |delimiter| Query::List { prefix: Key::new(id, ""), from: "0/3".into(), delimiter, limit: 20 };
+            |delimiter| Query::List { prefix: Key::new(id, ""), from: "0/3".into(), delimiter, deleted: false, limit: 20 };
         let queries = vec![
             Query::Latest(file(7)),
             Query::Version(file(1), VersionNumber(1)),

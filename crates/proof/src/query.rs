@@ -26,6 +26,8 @@ pub enum Query {
         prefix: Key,
         from: String,
         delimiter: Option<String>,
+        /// Also the files whose latest version is a delete.
+        deleted: bool,
         limit: u32,
     },
     Outcome(RequestKey),

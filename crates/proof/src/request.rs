@@ -63,6 +63,12 @@ pub enum Op {
     },
     /// Enrols this key as a user. The request is signed with an invitation's ticket.
     Enrol(PublicKey),
+    /// A delete that carries metadata. With `again`, it makes a version even of a file that is absent.
+    Mark {
+        condition: Condition,
+        metadata: Metadata,
+        again: bool,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -165,18 +171,19 @@ impl Request {
         if self.key.path.len() > PATH_BYTES {
             return Err(Invalid::Malformed("a path may have at most 1024 bytes"));
         }
-        if matches!(self.op, Op::Save { .. } | Op::Delete { .. }) && self.key.path.is_empty() {
+        if matches!(self.op, Op::Save { .. } | Op::Delete { .. } | Op::Mark { .. })
+            && self.key.path.is_empty()
+        {
             return Err(Invalid::Malformed("a file needs a path"));
         }
-        if let Op::Save { content, metadata, .. } = &self.op {
-            if metadata.iter().map(|(name, value)| 8 + name.len() + value.len()).sum::<usize>()
+        if let Op::Save { metadata, .. } | Op::Mark { metadata, .. } = &self.op
+            && metadata.iter().map(|(name, value)| 8 + name.len() + value.len()).sum::<usize>()
                 > METADATA_BYTES
-            {
-                return Err(Invalid::Malformed("metadata may have at most 4096 bytes"));
-            }
-            if content.size <= INLINE_BYTES && content.depth != 0 {
-                return Err(Invalid::Malformed("small content is a single chunk"));
-            }
+        {
+            return Err(Invalid::Malformed("metadata may have at most 4096 bytes"));
+        }
+        if self.inline_content().is_some_and(|content| content.depth != 0) {
+            return Err(Invalid::Malformed("small content is a single chunk"));
         }
         Ok(())
     }

@@ -47,6 +47,8 @@ impl Execution {
         let enrolled = matches!(self.record(&user_key(author))?, Some(Record::User(user)) if !user.revoked);
         require(enrolled, Refusal::Denied)?;
         let own = |record: &Record| matches!(record, Record::Project(project) if project.owner == *author);
+        // Its metadata would be taken for a record.
+        require(!matches!(op, Op::Mark { .. }), Refusal::Denied)?;
         let Op::Save { condition, content, metadata } = op else {
             return require(self.record(key)?.as_ref().is_none_or(own), Refusal::Denied);
         };

@@ -122,6 +122,10 @@ impl Execution {
                 self.authorize_write(request)?;
                 return self.write(id, request, *condition, None, Default::default());
             }
+            Op::Mark { condition, metadata, .. } => {
+                self.authorize_write(request)?;
+                return self.write(id, request, *condition, None, metadata.clone());
+            }
             Op::Share { grants } => self.share(request, grants)?,
             Op::Import(fact) => self.import(request, fact)?,
             Op::FollowCatalog(successions) => self.follow_catalog(successions)?,

@@ -1,7 +1,7 @@
 //! Saves and deletes. A delete is a version, so a file's numbers never restart.
 
 use keel_proof::content::Content;
-use keel_proof::{Condition, Metadata, Outcome, Request, RequestId, Version, VersionNumber};
+use keel_proof::{Condition, Metadata, Op, Outcome, Request, RequestId, Version, VersionNumber};
 
 use crate::execution::{Execution, Step};
 
@@ -26,7 +26,7 @@ impl Execution {
         if !holds {
             return Ok(Outcome::Conflict { latest, live });
         }
-        if content.is_none() && !live {
+        if content.is_none() && !live && !matches!(request.op, Op::Mark { again: true, .. }) {
             return Ok(Outcome::Absent(latest));
         }
         let number = latest.next();

@@ -34,12 +34,13 @@ pub(super) fn children(parent: Content, index: &[u8]) -> Result<Vec<Content>, In
 ///
 /// An index ends where a child's hash says, so one more chunk does not shift all the indexes after it.
 #[derive(Default)]
-pub(super) struct Indexer {
+pub struct Indexer {
     /// The subtrees of each depth that no index lists yet.
     levels: Vec<Vec<Content>>,
 }
 
 impl Indexer {
+    /// Takes the next data chunk, as content of its own.
     pub fn push(&mut self, child: Content, out: &mut Vec<Chunk>) {
         let depth = usize::from(child.depth);
         if self.levels.len() == depth {

@@ -18,6 +18,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use crate::{Blob, Hash, Invalid, ProjectId};
 
 pub use build::{Builder, split};
+pub use index::Indexer;
 pub use slice::{Slice, Slicer};
 pub use walk::{Need, Piece, Walk};
 

@@ -1,7 +1,7 @@
 //! The answer to each query. The server that proves and the client that verifies both run this code.
 
 use super::schema::{self, OUTCOMES, Part, REVOKED, section};
-use crate::limits::{PAGE_ITEMS, PAGE_PROOF_BYTES};
+use crate::limits::{HIDDEN, PAGE_ITEMS, PAGE_PROOF_BYTES};
 use crate::map::{Fetch, MissingNode, Reader};
 use crate::{Found, Key, KeyRange, Listed, Outcome, ProjectId, PublicKey, Query, RequestKey, Right};
 use crate::{Version, VersionNumber};
@@ -13,10 +13,10 @@ pub(super) fn answer(map: &mut Reader<impl Fetch>, range: &KeyRange, query: &Que
         Query::Latest(key) => latest(map, key).map(Found::Version),
         Query::Version(key, number) => version(map, key, *number).map(Found::Version),
         Query::History { key, before, limit } => history(map, key, *before, *limit).map(Found::History),
-        Query::List { prefix, from, delimiter, limit } => {
+        Query::List { prefix, from, delimiter, deleted, limit } => {
             let end = (range.end.project == prefix.project).then_some(range.end.path.as_str());
             let delimiter = delimiter.as_deref().filter(|delimiter| !delimiter.is_empty());
-            Listing { prefix, delimiter, end }.page(map, from, *limit)
+            Listing { prefix, delimiter, deleted: *deleted, end }.page(map, from, *limit)
         }
         Query::Outcome(request) => outcome(map, request).map(Found::Outcome),
         Query::Right(project, user) => right(map, *project, user).map(Found::Right),
@@ -83,6 +83,7 @@ fn is_full(map: &Reader<impl Fetch>, items: usize, limit: u32) -> bool {
 struct Listing<'a> {
     prefix: &'a Key,
     delimiter: Option<&'a str>,
+    deleted: bool,
     /// The first path that belongs to another ring.
     end: Option<&'a str>,
 }
@@ -94,14 +95,14 @@ impl Listing<'_> {
         let mut item = cursor.seek(map, from.max(&self.prefix.path).as_bytes())?;
         while let Some(file) = item {
             let path = file.text()?;
-            if !path.starts_with(&self.prefix.path) || self.end.is_some_and(|end| path >= end) {
+            if !self.covers(path) || self.end.is_some_and(|end| path >= end) {
                 break;
             }
             if is_full(map, items.len(), limit) {
                 return Ok(Found::Page { items, next: Some(path.to_owned()) });
             }
             let version: Version = file.decode()?;
-            item = if version.content.is_none() {
+            item = if version.content.is_none() && !self.deleted {
                 cursor.next(map)?
             } else if let Some(folder) = self.folder_of(path) {
                 // No path has the byte 255, so this is past all that the folder holds.
@@ -113,8 +114,13 @@ impl Listing<'_> {
                 cursor.next(map)?
             };
         }
-        let next = self.end.filter(|end| end.starts_with(&self.prefix.path)).map(str::to_owned);
+        let next = self.end.filter(|end| self.covers(end)).map(str::to_owned);
         Ok(Found::Page { items, next })
+    }
+
+    fn covers(&self, path: &str) -> bool {
+        let prefix = &self.prefix.path;
+        path.starts_with(prefix) && path.starts_with(HIDDEN) == prefix.starts_with(HIDDEN)
     }
 
     /// Up to and including the first delimiter after the prefix.

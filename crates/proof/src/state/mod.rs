@@ -55,7 +55,7 @@ impl State {
         let (mut records, mut page) = (Vec::new(), Some(String::new()));
         while let Some(from) = page.take() {
             let prefix = Key::new(ProjectId::CATALOG, LAYOUT);
-            let query = Query::List { prefix, from, delimiter: None, limit: u32::MAX };
+            let query = Query::List { prefix, from, delimiter: None, deleted: false, limit: u32::MAX };
             if let Found::Page { items, next } = lookup::answer(&mut self.0.reader(), &range, &query)? {
                 records.extend(items.iter().filter_map(|item| match item {
                     Listed::File { version, .. } => Record::from_metadata(&version.metadata),

@@ -73,7 +73,8 @@ impl Ring {
     fn plain_listing(&self, prefix: &str, delimiter: Option<&str>) -> Vec<Listed> {
         let listed = |(path, versions): (&String, &Vec<Version>)| {
             let version = versions.last().filter(|version| version.content.is_some())?.clone();
-            let rest = path.strip_prefix(prefix)?;
+            let is_hidden = path.starts_with(limits::HIDDEN) && prefix.is_empty();
+            let rest = path.strip_prefix(prefix).filter(|_| !is_hidden)?;
             Some(match delimiter.and_then(|delimiter| Some((rest.split_once(delimiter)?.0, delimiter))) {
                 Some((name, delimiter)) => Listed::Folder { path: [prefix, name, delimiter].concat() },
                 None => Listed::File { path: path.clone(), version },
@@ -95,7 +96,13 @@ fn file(path: &str) -> Key {
 }
 
 fn list(prefix: &str, from: &str, delimiter: Option<&str>, limit: u32) -> Query {
-    Query::List { prefix: file(prefix), from: from.into(), delimiter: delimiter.map(Into::into), limit }
+    Query::List {
+        prefix: file(prefix),
+        from: from.into(),
+        delimiter: delimiter.map(Into::into),
+        deleted: false,
+        limit,
+    }
 }
 
 fn every_kind_of_query() -> [Query; 8] {
@@ -260,4 +267,22 @@ fn deleted_files_cannot_make_a_page_costly() {
         (listed, from) = ring.page("", &start, None, 9);
     }
     assert_eq!(listed, ring.plain_listing("", None));
+}
+
+#[test]
+fn a_listing_shows_deleted_files_if_it_is_asked_to() {
+    let ring = Ring::new([("a", true), ("a", false), ("b/c", false)].map(|(path, live)| (path.into(), live)));
+    let query = Query::List {
+        prefix: file(""),
+        from: String::new(),
+        delimiter: Some("/".into()),
+        deleted: true,
+        limit: 9,
+    };
+    let items = vec![
+        Listed::File { path: "a".into(), version: version(2, false) },
+        Listed::Folder { path: "b/".into() },
+    ];
+    assert_eq!(ring.ask(query), Found::Page { items, next: None });
+    assert_eq!(ring.page("", "", Some("/"), 9), (Vec::new(), None));
 }

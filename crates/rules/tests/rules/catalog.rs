@@ -114,3 +114,12 @@ fn nothing_else_writes_the_catalog() {
         assert_eq!(catalog.run(GUEST, key, op), DENIED);
     }
 }
+
+#[test]
+fn a_mark_cannot_smuggle_a_record_in() {
+    let forged = user(STRANGER, false);
+    let mark = Op::Mark { condition: Condition::Always, metadata: forged.to_metadata(), again: true };
+    let mut catalog = Ring::catalog();
+    assert_eq!(create_project(&mut catalog, OWNER, owned_by(OWNER, "enrolled")), saved(1));
+    assert_eq!(catalog.run(OWNER, forged.key(), mark), DENIED);
+}

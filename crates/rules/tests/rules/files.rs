@@ -91,3 +91,14 @@ fn no_right_goes_to_a_key_that_anyone_can_sign_for() {
     let grants = vec![(PublicKey([0; 32]), Some(Right::Write))];
     assert_eq!(Ring::with_project().run(OWNER, file(""), Op::Share { grants }), INVALID);
 }
+
+#[test]
+fn a_mark_is_a_delete_that_can_be_repeated() {
+    let mark = |again| Op::Mark { condition: Condition::Always, metadata: Metadata::new(), again };
+    let mut ring = Ring::with_project();
+    assert_eq!(ring.run(OWNER, file("a"), mark(false)), Outcome::Absent(VersionNumber(0)));
+    assert_eq!(ring.run(OWNER, file("a"), mark(true)), saved(1));
+    assert_eq!(ring.run(OWNER, file("a"), save(Condition::Absent, b"a")), saved(2));
+    assert_eq!(ring.run(OWNER, file("a"), mark(false)), saved(3));
+    assert_eq!(ring.run(GUEST, file("a"), mark(true)), DENIED);
+}

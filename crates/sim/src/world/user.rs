@@ -126,6 +126,7 @@ impl User {
                     prefix: Key::new(project, ""),
                     from: String::new(),
                     delimiter: None,
+                    deleted: false,
                     limit,
                 };
                 (Operation::Read { query, span: None, recency }, Stage::Asking)
@@ -159,7 +160,13 @@ impl User {
     pub fn read_layout(&mut self, now: Now) {
         if self.layout_read.is_none() {
             let prefix = Key::new(ProjectId::CATALOG, LAYOUT);
-            let query = Query::List { prefix, from: String::new(), delimiter: None, limit: PAGE_ITEMS };
+            let query = Query::List {
+                prefix,
+                from: String::new(),
+                delimiter: None,
+                deleted: false,
+                limit: PAGE_ITEMS,
+            };
             let read = Operation::Read { query, span: None, recency: Recency::Within(READ_PATIENCE) };
             self.layout_read =
                 Some(self.core.start(now, &self.visitor, read, READ_PATIENCE, &mut self.outputs));
