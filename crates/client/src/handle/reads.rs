@@ -56,15 +56,27 @@ impl User {
         range: Range<u64>,
         recency: Recency,
     ) -> Result<Certified<File>, Error> {
-        let span = Span { start: range.start, end: range.end };
-        let (reading, evidence) = self.ask(key, pick.query(key), Some(span), recency).await?;
-        let Found::Version(version) = reading.found else { unreachable!("a version was looked up") };
-        let bytes = match (reading.bytes, version.as_ref().and_then(|version| version.content)) {
-            (Some(bytes), _) => bytes.0,
+        let ((version, bytes), evidence) = self.peek(key, pick, range.clone(), recency).await?.split();
+        let bytes = match (bytes, version.as_ref().and_then(|version| version.content)) {
+            (Some(bytes), _) => bytes,
             (None, Some(content)) => self.fetch(key, content, range).await?,
             (None, None) => Bytes::new(),
         };
         Ok(evidence.with(File { version, bytes }))
+    }
+
+    /// A version, and this range of its bytes if they came in the same round trip, as one chunk's may.
+    pub async fn peek(
+        &self,
+        key: &Key,
+        pick: Pick,
+        range: Range<u64>,
+        recency: Recency,
+    ) -> Result<Certified<(Option<Version>, Option<Bytes>)>, Error> {
+        let span = Span { start: range.start, end: range.end };
+        let (reading, evidence) = self.ask(key, pick.query(key), Some(span), recency).await?;
+        let Found::Version(version) = reading.found else { unreachable!("a version was looked up") };
+        Ok(evidence.with((version, reading.bytes.map(|bytes| bytes.0))))
     }
 
     pub async fn stat(
@@ -102,8 +114,34 @@ impl User {
         limit: u32,
         recency: Recency,
     ) -> Result<Certified<Page>, Error> {
-        let delimiter = delimiter.map(str::to_owned);
-        let query = Query::List { prefix: prefix.clone(), from: from.to_owned(), delimiter, limit };
+        let (from, delimiter) = (from.to_owned(), delimiter.map(str::to_owned));
+        self.page(
+            prefix,
+            Query::List { prefix: prefix.clone(), from, delimiter, deleted: false, limit },
+            recency,
+        )
+        .await
+    }
+
+    /// As [`Self::list`], and also the files whose latest version is a delete.
+    pub async fn list_with_deleted(
+        &self,
+        prefix: &Key,
+        from: &str,
+        delimiter: Option<&str>,
+        limit: u32,
+        recency: Recency,
+    ) -> Result<Certified<Page>, Error> {
+        let (from, delimiter) = (from.to_owned(), delimiter.map(str::to_owned));
+        self.page(
+            prefix,
+            Query::List { prefix: prefix.clone(), from, delimiter, deleted: true, limit },
+            recency,
+        )
+        .await
+    }
+
+    async fn page(&self, prefix: &Key, query: Query, recency: Recency) -> Result<Certified<Page>, Error> {
         let (reading, evidence) = self.ask(prefix, query, None, recency).await?;
         let Found::Page { items, next } = reading.found else { unreachable!("a page was looked up") };
         Ok(evidence.with(Page { items, next }))

@@ -61,12 +61,7 @@ impl User {
     }
 
     /// A range of content, in memory.
-    pub(in crate::handle) async fn fetch(
-        &self,
-        key: &Key,
-        content: Content,
-        range: Range<u64>,
-    ) -> Result<Bytes, Error> {
+    pub async fn fetch(&self, key: &Key, content: Content, range: Range<u64>) -> Result<Bytes, Error> {
         let length = range.end.min(content.size).saturating_sub(range.start);
         let mut bytes = Vec::with_capacity(length.min(RESERVED_BYTES) as usize);
         Box::pin(self.download(key, content, range, &mut bytes)).await?;
@@ -74,7 +69,7 @@ impl User {
     }
 
     /// Tells the pieces of a range, for as long as anyone listens.
-    async fn walk(
+    pub(super) async fn walk(
         &self,
         key: &Key,
         content: Content,

@@ -98,14 +98,10 @@ impl User {
 
     /// Stages the content of a version of `from`. Within a project, no large file's bytes move.
     pub async fn stage_copy(&self, from: &Key, content: Content, to: &Key) -> Result<Staged, Error> {
-        let ring = |key| self.client.driver().knowledge(|knowledge| knowledge.ring_of(key).ok());
-        if from.project == to.project && ring(from) == ring(to) && content.size > INLINE_BYTES {
+        if self.shares_chunks(from, to) && content.size > INLINE_BYTES {
             return self.claim(to, content).await;
         }
-        let (reader, writer) = tokio::io::duplex(CHUNK_BYTES as usize);
-        let (_, staged) =
-            tokio::try_join!(self.download(from, content, WHOLE, writer), self.stage(to, reader))?;
-        Ok(staged)
+        self.relay(from, &[(content, WHOLE)], to).await
     }
 
     /// Puts every chunk on a quorum, a window of them at a time. `buffer` holds the first bytes.
@@ -142,13 +138,13 @@ impl User {
         Ok(content)
     }
 
-    async fn stock_chunk(&self, key: &Key, chunk: Chunk) -> Result<(u64, Duration), Error> {
+    pub(super) async fn stock_chunk(&self, key: &Key, chunk: Chunk) -> Result<(u64, Duration), Error> {
         let (bytes, began) = (chunk.bytes.len() as u64, Instant::now());
         self.run(key, Operation::Stock { key: key.clone(), chunk }, 2 * UPDATE_PATIENCE).await?;
         Ok((bytes, began.elapsed()))
     }
 
-    async fn claim(&self, key: &Key, content: Content) -> Result<Staged, Error> {
+    pub(super) async fn claim(&self, key: &Key, content: Content) -> Result<Staged, Error> {
         let patience = UPDATE_PATIENCE + Duration::from_secs(content.size / BYTES_A_SECOND);
         match self.run(key, Operation::Claim { key: key.clone(), content }, patience).await {
             Ok(Done::Claimed(receipts)) => Ok(Staged { content, bytes: Blob::default(), receipts }),

@@ -1,0 +1,92 @@
+//! New content out of ranges of content that is saved already.
+//!
+//! The new tree lists the old trees' chunks. Only its indexes are sent, and the chunks that a range cuts.
+
+use std::ops::Range;
+use std::pin::pin;
+
+use futures_util::{StreamExt, TryStreamExt, stream};
+use keel_proof::Key;
+use keel_proof::content::{CHUNK_BYTES, Chunk, Content, Indexer, Piece};
+use tokio::sync::mpsc;
+
+use crate::{Error, Staged, User};
+
+/// The ranges being walked at a time, and the indexes being sent.
+const AT_ONCE: usize = 32;
+
+impl User {
+    /// Stages these ranges of content from the project of `from`, one after another.
+    pub async fn stage_joined(
+        &self,
+        from: &Key,
+        ranges: &[(Content, Range<u64>)],
+        to: &Key,
+    ) -> Result<Staged, Error> {
+        let size = |(content, range): &(Content, Range<u64>)| {
+            range.end.min(content.size).saturating_sub(range.start)
+        };
+        if !self.shares_chunks(from, to) || ranges.iter().map(size).sum::<u64>() <= CHUNK_BYTES {
+            return self.relay(from, ranges, to).await;
+        }
+        match self.index(to, ranges.to_vec()).await {
+            Ok(content) => self.claim(to, content).await,
+            Err(error) => Err(self.explain(to, error).await),
+        }
+    }
+
+    pub(super) fn shares_chunks(&self, from: &Key, to: &Key) -> bool {
+        let ring = |key| self.client.driver().knowledge(|knowledge| knowledge.ring_of(key).ok());
+        from.project == to.project && ring(from) == ring(to)
+    }
+
+    /// Reads the bytes, and sends them again.
+    pub(super) async fn relay(
+        &self,
+        from: &Key,
+        ranges: &[(Content, Range<u64>)],
+        to: &Key,
+    ) -> Result<Staged, Error> {
+        let (reader, mut writer) = tokio::io::duplex(CHUNK_BYTES as usize);
+        let read = async move {
+            for (content, range) in ranges {
+                self.download(from, *content, range.clone(), &mut writer).await?;
+            }
+            Ok(())
+        };
+        tokio::try_join!(read, self.stage(to, reader)).map(|((), staged)| staged)
+    }
+
+    /// Makes the indexes over the ranges' chunks, and puts them on a quorum.
+    async fn index(&self, key: &Key, ranges: Vec<(Content, Range<u64>)>) -> Result<Content, Error> {
+        let walked = stream::iter(ranges).map(|(content, range)| self.chunks_of(key, content, range));
+        let mut walked = pin!(walked.buffered(AT_ONCE));
+        let (mut indexer, mut indexes) = (Indexer::default(), Vec::new());
+        while let Some(chunks) = walked.try_next().await? {
+            chunks.into_iter().for_each(|chunk| indexer.push(chunk, &mut indexes));
+        }
+        let content = indexer.finish(&mut indexes);
+        let stocked = stream::iter(indexes).map(|index| self.stock_chunk(key, index));
+        stocked.buffer_unordered(AT_ONCE).try_for_each(|_| async { Ok(()) }).await?;
+        Ok(content)
+    }
+
+    /// The data chunks that make up a range. Where it cuts one, the piece is stocked as a new chunk.
+    async fn chunks_of(&self, key: &Key, content: Content, range: Range<u64>) -> Result<Vec<Content>, Error> {
+        let (found, mut pieces) = mpsc::channel(AT_ONCE);
+        let gather = async move {
+            let mut chunks = Vec::new();
+            while let Some(Piece { hash, size, range, .. }) = pieces.recv().await {
+                let mut chunk = Content { size, root: hash, depth: 0 };
+                if range != (0..size) {
+                    let cut = Chunk::new(self.fetch(key, chunk, range).await?.into());
+                    chunk = Content { size: cut.bytes.len() as u64, root: cut.hash, depth: 0 };
+                    self.stock_chunk(key, cut).await?;
+                }
+                chunks.push(chunk);
+            }
+            Ok(chunks)
+        };
+        tokio::try_join!(self.walk(key, content, range, found), gather).map(|((), chunks)| chunks)
+    }
+}
