@@ -25,6 +25,7 @@ enum Command {
     User(commands::user::Command),
     #[command(flatten)]
     Operator(commands::admin::Command),
+    S3(commands::s3::Args),
     Demo(commands::demo::Args),
     Serve(commands::serve::Args),
 }
@@ -34,6 +35,7 @@ fn main() -> ExitCode {
     let result = match command {
         Command::User(command) => commands::user::run(&command, &options),
         Command::Operator(command) => commands::admin::run(&command, &options),
+        Command::S3(args) => commands::s3::run(&args, &options),
         Command::Demo(args) => commands::demo::run(&args),
         Command::Serve(args) => commands::serve::run(&args),
     };

@@ -1,6 +1,8 @@
 //! The project's own chores, run as `cargo xtask`.
 
-use std::path::Path;
+mod s3;
+
+use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use anyhow::{Context, ensure};
@@ -11,6 +13,12 @@ use clap::Parser;
 enum Task {
     /// Check the formatting, run clippy, and run every test.
     Check,
+    /// Drive the S3 gateway with real tools. Further arguments go to pytest.
+    #[command(disable_help_flag = true)]
+    S3 {
+        #[arg(trailing_var_arg = true, allow_hyphen_values = true)]
+        arguments: Vec<String>,
+    },
     /// Run the simulator: `--seeds N` for many seeds, or `--seed S` to replay one.
     #[command(disable_help_flag = true)]
     Sim {
@@ -24,8 +32,10 @@ fn main() -> anyhow::Result<()> {
         Task::Check => {
             cargo("fmt --all --check", &[])?;
             cargo("clippy --workspace --all-targets --locked -- -D warnings", &[])?;
-            cargo("test --workspace --locked --no-fail-fast", &[])
+            cargo("test --workspace --locked --no-fail-fast", &[])?;
+            s3::test(&[])
         }
+        Task::S3 { arguments } => s3::test(&arguments),
         Task::Sim { arguments } => cargo("run --release --package keel-sim --", &arguments),
     }
 }
@@ -33,11 +43,16 @@ fn main() -> anyhow::Result<()> {
 fn cargo(words: &str, more: &[String]) -> anyhow::Result<()> {
     eprintln!("$ cargo {words} {}", more.join(" "));
     let mut command = Command::new(std::env::var_os("CARGO").unwrap_or_else(|| "cargo".into()));
-    command
-        .args(words.split(' '))
-        .args(more)
-        .current_dir(Path::new(env!("CARGO_MANIFEST_DIR")).join("../.."));
-    let status = command.status().context("cannot run cargo")?;
-    ensure!(status.success(), "`cargo {words}` failed");
+    run(command.args(words.split(' ')).args(more))
+}
+
+/// In the repository's root.
+fn run(command: &mut Command) -> anyhow::Result<()> {
+    let status = command.current_dir(root()).status().with_context(|| format!("cannot run {command:?}"))?;
+    ensure!(status.success(), "{command:?} failed");
     Ok(())
+}
+
+fn root() -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join("../..")
 }

@@ -8,6 +8,7 @@ use std::process::{ExitCode, ExitStatus};
 use anyhow::{Context, Result};
 use keel_client::{HOME_VARIABLE, Profile};
 use keel_proof::SiteId;
+use keel_s3::Gateway;
 use tokio::process::Command;
 
 use super::{ClusterArgs, until_signal};
@@ -67,7 +68,12 @@ async fn host(plan: &'static Plan, folder: &RunFolder, site: usize, words: &[Str
         plan.site_name(site)
     );
 
-    let mut command = as_user(plan, &folder.profile(), site, words)?;
+    let owner = &plan.people.projects[0].owner;
+    let profile = Profile::create(folder.profile(), &plan.directory.founding, owner, SiteId(site as u16))?;
+    let mut command = as_user(plan, profile.folder(), site, words)?;
+    let start = async move || Ok(Gateway::start(&profile, &[], &Default::default())?);
+    let gateway = wan::at_site(plan, site, start).await?;
+    command.envs(gateway.environment(&gateway.keys()[0]));
     let clock = Clock::starting_at(unix_us() + LEAD_US);
     let work = async {
         clock.reach(LEAD_US).await;
@@ -89,7 +95,6 @@ async fn host(plan: &'static Plan, folder: &RunFolder, site: usize, words: &[Str
 
 /// A `keel` that lies beside this program comes first on the command's path.
 fn as_user(plan: &Plan, profile: &Path, site: usize, words: &[String]) -> Result<Command> {
-    Profile::create(profile, &plan.directory.founding, &plan.people.projects[0].owner, SiteId(site as u16))?;
     let beside = env::current_exe()?.parent().map(Path::to_owned);
     let path = env::var_os("PATH").unwrap_or_default();
     let path = env::join_paths(beside.into_iter().chain(env::split_paths(&path)))?;

@@ -12,6 +12,7 @@ use std::{env, io, iter};
 
 use anyhow::{Context, Result, bail};
 use keel_client::HOME_VARIABLE;
+use keel_s3::Gateway;
 use tokio::signal::unix::{Signal, SignalKind, signal};
 
 use self::founding::Demo;
@@ -26,7 +27,7 @@ pub struct Args {
     /// Keep the cluster's data in this folder, and resume the cluster if it is there already.
     #[arg(long)]
     dir: Option<PathBuf>,
-    /// Run this, with `keel` set up to reach the cluster. Then stop, and exit with its code.
+    /// Run this, with `keel` and S3 tools set up to reach the cluster. Then stop, and exit with its code.
     #[arg(last = true)]
     command: Vec<OsString>,
 }
@@ -52,26 +53,33 @@ async fn show(args: &Args, demo: &Demo, servers: &mut Servers) -> Result<i32> {
         story = tour::take(demo) => story?,
         stopped = servers.next_stopped() => bail!("{stopped}"),
     };
+    let gateway = Gateway::start(&demo.profile, &[], &Default::default())?;
     let report = async {
         loop {
             eprintln!("keel: {}", servers.next_stopped().await);
         }
     };
     let Some((program, arguments)) = args.command.split_first() else {
-        println!("{story}\n{}", tour::what_next(demo, &own_folder()?));
+        println!("{story}\n{}", tour::what_next(demo, &gateway, &own_folder()?));
         return report.await;
     };
     tokio::select! {
-        code = run_command(program, arguments, demo) => code,
+        code = run_command(program, arguments, demo, &gateway) => code,
         never = report => never,
     }
 }
 
-async fn run_command(program: &OsString, arguments: &[OsString], demo: &Demo) -> Result<i32> {
+async fn run_command(
+    program: &OsString,
+    arguments: &[OsString],
+    demo: &Demo,
+    gateway: &Gateway,
+) -> Result<i32> {
     let path = env::var_os("PATH").unwrap_or_default();
     let path = env::join_paths(iter::once(own_folder()?).chain(env::split_paths(&path)))?;
     let mut command = tokio::process::Command::new(program);
     command.args(arguments).env("PATH", path).env(HOME_VARIABLE, demo.profile.folder()).kill_on_drop(true);
+    command.envs(gateway.environment(&gateway.keys()[0]));
     let status = command.status().await.with_context(|| format!("cannot run {}", program.display()))?;
     Ok(status.code().unwrap_or_else(|| SIGNALLED + status.signal().unwrap_or_default()))
 }

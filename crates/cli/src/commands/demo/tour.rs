@@ -6,6 +6,7 @@ use anyhow::{Context, Result};
 use keel_client::{Certified, HOME_VARIABLE, Pick, Recency, User, WHOLE};
 use keel_proof::catalog::{self, Record};
 use keel_proof::{Command, Condition, Directory, Key, Order, Outcome, Role, ServerId, VersionNumber};
+use keel_s3::Gateway;
 
 use super::founding::Demo;
 
@@ -72,10 +73,14 @@ fn describe_save(directory: &Directory, saved: &Certified<Outcome>) -> Result<St
     ))
 }
 
-pub fn what_next(demo: &Demo, program_folder: &Path) -> String {
+pub fn what_next(demo: &Demo, gateway: &Gateway, program_folder: &Path) -> String {
     let directory = demo.profile.directory();
     let home = directory.rings_for(demo.profile.site(), FAULTS)[0];
     let leader = &directory.servers[&directory.rings[&home].members[0].server];
+    let exports = gateway
+        .environment(&gateway.keys()[0])
+        .map(|(name, value)| format!("export {name}={value}\n  "))
+        .concat();
     format!(
         "In another terminal, try:\n\n  \
          export {HOME_VARIABLE}={} PATH={}:\"$PATH\"\n  \
@@ -83,6 +88,8 @@ pub fn what_next(demo: &Demo, program_folder: &Path) -> String {
          kill -9 $(cat {})   # the ring's leader\n  \
          keel cp /etc/hosts keel://{PROJECT}/{PATH}\n  \
          keel log keel://{PROJECT}/{PATH}\n\n\
+         Or with any S3 tool:\n\n  \
+         {exports}aws s3 ls s3://{PROJECT}\n\n\
          Ready. Press Ctrl-C to stop.",
         quoted(demo.profile.folder()),
         quoted(program_folder),

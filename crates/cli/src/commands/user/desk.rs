@@ -27,7 +27,7 @@ pub struct Options {
     max_stale: Option<Duration>,
     /// Give up on a request after this long [default: 10s for a read, 30s for an update].
     #[arg(long, global = true, value_name = "TIME", value_parser = duration)]
-    timeout: Option<Duration>,
+    pub timeout: Option<Duration>,
     /// Work from this site, rather than your profile's.
     #[arg(long, global = true, env = "KEEL_SITE")]
     site: Option<String>,
@@ -48,17 +48,25 @@ pub struct Stored {
     pub content: Content,
 }
 
+impl Options {
+    pub fn profile(&self) -> Result<Profile> {
+        let profile = Profile::open(Profile::usual_place()?)?;
+        let site =
+            self.site.as_ref().map_or(Ok(profile.site()), |name| site_named(profile.directory(), name))?;
+        Ok(profile.at(site))
+    }
+
+    pub fn recency(&self) -> Recency {
+        self.max_stale.map_or(Recency::Fresh, Recency::Within)
+    }
+}
+
 impl Desk {
     pub fn open(options: &Options) -> Result<Self> {
-        let mut profile = Profile::open(Profile::usual_place()?)?;
-        if let Some(name) = &options.site {
-            let site = site_named(profile.directory(), name)?;
-            profile = profile.at(site);
-        }
+        let profile = options.profile()?;
         let user = profile.connect()?;
         let user = options.timeout.map_or(user.clone(), |patience| user.with_patience(patience));
-        let recency = options.max_stale.map_or(Recency::Fresh, Recency::Within);
-        Ok(Self { profile, user, recency, json: options.json })
+        Ok(Self { profile, user, recency: options.recency(), json: options.json })
     }
 
     pub async fn key(&self, address: &Address) -> Result<Key> {

@@ -1,0 +1,75 @@
+//! `keel s3`
+
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use anyhow::Result;
+use keel_client::Profile;
+use keel_s3::{AccessKey, Gateway, REGION, Tls};
+use serde_json::json;
+
+use super::user::Options;
+
+/// Serve your projects as S3 buckets, verifying every answer for the tools that cannot.
+///
+/// The gateway signs with your key, so run it on your own machine or in your own lab.
+#[derive(clap::Args)]
+#[command(after_help = "Examples:
+  keel s3
+  keel s3 --max-stale 30s
+  keel s3 --listen 0.0.0.0:9443 --tls-cert lab.pem --tls-key lab.key --user /srv/keel/ada")]
+pub struct Args {
+    /// Where to listen. Port 0 is any free one.
+    #[arg(long, value_name = "ADDRESS", default_value = "127.0.0.1:9000")]
+    listen: SocketAddr,
+    /// Speak HTTPS, with the certificate chain in this PEM file.
+    #[arg(long, value_name = "FILE", requires = "tls_key")]
+    tls_cert: Option<PathBuf>,
+    /// The certificate's private key, in PEM.
+    #[arg(long, value_name = "FILE", requires = "tls_cert")]
+    tls_key: Option<PathBuf>,
+    /// Also serve the user of this profile, under an access key of their own. May be repeated.
+    #[arg(long = "user", value_name = "FOLDER")]
+    users: Vec<PathBuf>,
+}
+
+pub fn run(args: &Args, options: &Options) -> Result<ExitCode> {
+    let profile = options.profile()?;
+    let others = args.users.iter().map(Profile::open).collect::<Result<Vec<_>, _>>()?;
+    let tls =
+        args.tls_cert.clone().zip(args.tls_key.clone()).map(|(certificates, key)| Tls { certificates, key });
+    if tls.is_none() && !args.listen.ip().is_loopback() {
+        eprintln!("keel: without --tls-cert, anyone on the way to {} can read and alter files", args.listen);
+    }
+    let wishes =
+        keel_s3::Options { listen: args.listen, tls, recency: options.recency(), patience: options.timeout };
+    let gateway = Gateway::start(&profile, &others, &wishes)?;
+
+    for (user, key) in [&profile].into_iter().chain(&others).zip(gateway.keys()) {
+        if options.json {
+            let environment: serde_json::Map<_, _> = gateway
+                .environment(key)
+                .into_iter()
+                .map(|(name, value)| (name.into(), value.into()))
+                .collect();
+            println!("{}", json!({ "profile": user.folder().to_string_lossy(), "environment": environment }));
+        } else {
+            println!("# For the user of {}:\n{}\n", user.folder().display(), what_to_paste(&gateway, key));
+        }
+    }
+    eprintln!("Serving S3 at {}. Press Ctrl-C to stop.", gateway.url());
+    // It holds nothing that a signal could lose.
+    loop {
+        std::thread::park();
+    }
+}
+
+fn what_to_paste(gateway: &Gateway, key: &AccessKey) -> String {
+    let exports = gateway.environment(key).map(|(name, value)| format!("export {name}={value}\n")).concat();
+    format!(
+        "{exports}# and, once, for rclone's remote `keel:`\n\
+         rclone config create keel s3 provider=Other endpoint={} region={REGION} env_auth=true",
+        gateway.url()
+    )
+}

@@ -1,0 +1,123 @@
+//! Taking in the body of a PUT. It streams to the ring, and is saved only if every digest that came with
+//! it is right.
+
+use std::io;
+use std::time::Duration;
+
+use base64::prelude::{BASE64_STANDARD, Engine};
+use futures_util::{Stream, StreamExt, stream};
+use http::{HeaderMap, StatusCode};
+use keel_client::{Error, Staged};
+use keel_proof::Key;
+use s3s::dto::StreamingBlob;
+use s3s::{TrailingHeaders, s3_error};
+use tokio_util::io::StreamReader;
+
+use crate::bucket::Bucket;
+use crate::checksum::{Algorithm, Checksum, Hasher};
+use crate::failure::{Failure, Result, fail};
+
+/// How long a body may pause.
+const PAUSE: Duration = Duration::from_secs(60);
+
+pub struct Body<'a> {
+    pub bytes: Option<StreamingBlob>,
+    pub headers: &'a HeaderMap,
+    pub trailers: Option<TrailingHeaders>,
+}
+
+pub struct Received {
+    pub staged: Staged,
+    pub etag: String,
+    pub checksum: Option<Checksum>,
+}
+
+impl Body<'_> {
+    /// `wanted` is a checksum to work out even if the client sends none.
+    pub async fn stage(
+        mut self,
+        bucket: Bucket<'_>,
+        key: &Key,
+        wanted: Option<Algorithm>,
+    ) -> Result<Received> {
+        let (promised_md5, promised) = (self.content_md5()?, self.promised()?);
+        if promised.zip(wanted).is_some_and(|(promised, wanted)| promised != wanted) {
+            fail!(InvalidRequest, "the checksum is not of the algorithm that was chosen");
+        }
+        let mut hasher = Hasher::new(promised.or(wanted));
+        let bytes =
+            patiently(self.bytes.take()).inspect(|bytes| bytes.iter().for_each(|bytes| hasher.update(bytes)));
+        let staged = bucket.user.stage(key, StreamReader::new(Box::pin(bytes))).await.map_err(blame)?;
+        let (md5, checksum) = hasher.finish();
+
+        // s3s takes a chunked body that stops between two chunks for a whole one.
+        let length = self.text("x-amz-decoded-content-length").or(self.text("content-length"));
+        if length.is_some_and(|length| length.parse() != Ok(staged.content.size)) {
+            fail!(IncompleteBody, "the body is not as long as the request says");
+        }
+        if promised_md5.is_some_and(|promised| promised != md5) {
+            fail!(BadDigest, "the body does not match its Content-MD5");
+        }
+        if let (Some(algorithm), Some(checksum)) = (promised, &checksum)
+            && self.claimed(algorithm).as_deref() != Some(&checksum.value)
+        {
+            fail!(BadDigest, "the body does not match its {}", algorithm.header());
+        }
+        Ok(Received { staged, etag: hex::encode(md5), checksum })
+    }
+
+    fn content_md5(&self) -> Result<Option<[u8; 16]>> {
+        let Some(text) = self.headers.get("content-md5") else { return Ok(None) };
+        match BASE64_STANDARD.decode(text).ok().and_then(|md5| md5.try_into().ok()) {
+            None => fail!(InvalidDigest, "Content-MD5 is not 16 bytes in base64"),
+            md5 => Ok(md5),
+        }
+    }
+
+    /// The checksum that is in a header, or will follow the body.
+    fn promised(&self) -> Result<Option<Algorithm>> {
+        let trailer = self.text("x-amz-trailer").unwrap_or_default().trim();
+        let mut promised = Algorithm::ALL.into_iter().filter(|algorithm| {
+            self.headers.contains_key(algorithm.header()) || trailer.eq_ignore_ascii_case(algorithm.header())
+        });
+        match (promised.next(), promised.next()) {
+            (first, None) => Ok(first),
+            _ => fail!(InvalidRequest, "a request may have only one x-amz-checksum- header"),
+        }
+    }
+
+    fn claimed(&self, algorithm: Algorithm) -> Option<String> {
+        let find =
+            |headers: &HeaderMap| Some(headers.get(algorithm.header())?.to_str().ok()?.trim().to_owned());
+        find(self.headers).or_else(|| self.trailers.as_ref()?.read(find)?)
+    }
+
+    fn text(&self, header: &str) -> Option<&str> {
+        self.headers.get(header)?.to_str().ok()
+    }
+}
+
+fn patiently(body: Option<StreamingBlob>) -> impl Stream<Item = io::Result<bytes::Bytes>> {
+    stream::try_unfold(body, async |body| {
+        let Some(mut body) = body else { return Ok(None) };
+        let bytes = tokio::time::timeout(PAUSE, body.next()).await?.transpose().map_err(io::Error::other)?;
+        Ok(bytes.map(|bytes| (bytes, Some(body))))
+    })
+    .fuse()
+}
+
+/// s3s keeps the types of a body's errors to itself, so they are known by their text.
+fn blame(error: Error) -> Failure {
+    let Error::Io { cause, .. } = error else { return error.into() };
+    let why = cause.to_string();
+    if why.contains("Sha256Mismatch") {
+        let message = "the body does not match its x-amz-content-sha256";
+        Failure::custom("XAmzContentSHA256Mismatch", StatusCode::BAD_REQUEST, message.into())
+    } else if why.contains("SignatureMismatch") {
+        s3_error!(SignatureDoesNotMatch, "a chunk of the body does not match its signature").into()
+    } else if cause.kind() == io::ErrorKind::TimedOut {
+        s3_error!(RequestTimeout, "the body stopped coming").into()
+    } else {
+        s3_error!(IncompleteBody, "cannot read the body: {why}").into()
+    }
+}

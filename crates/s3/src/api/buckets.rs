@@ -1,0 +1,124 @@
+//! Operations on whole buckets.
+
+use futures_util::{StreamExt, stream};
+use keel_client::{Error, Pick, Recency};
+use keel_proof::catalog::{self, Project};
+use keel_proof::{Invalid, Right};
+use s3s::dto::*;
+use s3s::{S3Request, S3Response};
+
+use super::{Reply, show};
+use crate::REGION;
+use crate::bucket::{Account, Versioning};
+use crate::failure::{Result, fail};
+
+const LOOKUPS_AT_ONCE: usize = 256;
+
+/// The projects that this user may read. Only a project's ring knows who may, so each is asked.
+pub async fn list_buckets(
+    account: &Account,
+    request: S3Request<ListBucketsInput>,
+) -> Reply<ListBucketsOutput> {
+    let ListBucketsInput { prefix, continuation_token, max_buckets, .. } = request.input;
+    let mut projects = account.user.client().projects(account.recency).await?;
+    projects.retain(|project| project.name.starts_with(prefix.as_deref().unwrap_or_default()));
+    projects.retain(|project| continuation_token.as_ref().is_none_or(|after| project.name > *after));
+    let most = max_buckets.map_or(usize::MAX, |most| most.max(1) as usize);
+
+    let mut described =
+        stream::iter(projects).map(|project| describe(account, project)).buffered(LOOKUPS_AT_ONCE);
+    let (mut buckets, mut continuation_token) = (Vec::<Bucket>::new(), None);
+    while let Some(bucket) = described.next().await {
+        let Some(bucket) = bucket? else { continue };
+        if buckets.len() == most {
+            continuation_token = buckets.last().and_then(|last| last.name.clone());
+            break;
+        }
+        buckets.push(bucket);
+    }
+    let owner = show::owner(account.user.key());
+    Ok(S3Response::new(ListBucketsOutput { buckets: Some(buckets), continuation_token, owner, prefix }))
+}
+
+async fn describe(account: &Account, project: Project) -> Result<Option<Bucket>> {
+    if account.user.right(project.id, account.recency).await?.is_none() {
+        return Ok(None);
+    }
+    let record =
+        account.user.stat(&catalog::project_key(&project.name), Pick::Latest, account.recency).await?;
+    let creation_date = record.as_ref().and_then(|record| show::time(record.time));
+    Ok(Some(Bucket { name: Some(project.name), creation_date, bucket_region: Some(REGION.into()) }))
+}
+
+/// The project is at home at the gateway's site, unless the location names another.
+pub async fn create_bucket(
+    account: &Account,
+    request: S3Request<CreateBucketInput>,
+) -> Reply<CreateBucketOutput> {
+    let CreateBucketInput { bucket: name, create_bucket_configuration: wishes, .. } = request.input;
+    let (user, client) = (&account.user, account.user.client());
+    match client.project(&name).await {
+        Ok(project) => match user.right(project.id, Recency::Fresh).await? {
+            // Tools create the bucket before they write to it, and take any other error as fatal.
+            Some(_) => fail!(BucketAlreadyOwnedByYou, "the project exists, and you are a member"),
+            None if project.owner != user.key() => fail!(BucketAlreadyExists, "the name is taken"),
+            // Its creation was cut short.
+            None => {}
+        },
+        Err(Error::NotFound(_)) => {}
+        Err(error) => return Err(error.into()),
+    }
+    let directory = client.directory();
+    let location = wishes.and_then(|wishes| wishes.location_constraint);
+    let home = location.and_then(|location| directory.site_named(location.as_str())).unwrap_or(client.site());
+    let faults = if directory.rings_for(home, 2).is_empty() { 1 } else { 2 };
+    match user.create_project(&name, home, faults).await {
+        Err(Error::Invalid(Invalid::Malformed(flaw))) => fail!(InvalidBucketName, "{flaw}"),
+        created => created?,
+    };
+    Ok(S3Response::new(CreateBucketOutput { location: Some(format!("/{name}")) }))
+}
+
+pub async fn head_bucket(account: &Account, request: S3Request<HeadBucketInput>) -> Reply<HeadBucketOutput> {
+    account.bucket(&request.input.bucket).await?.require(Right::Read).await?;
+    Ok(S3Response::new(HeadBucketOutput { bucket_region: Some(REGION.into()), ..Default::default() }))
+}
+
+pub async fn get_bucket_location(
+    account: &Account,
+    request: S3Request<GetBucketLocationInput>,
+) -> Reply<GetBucketLocationOutput> {
+    account.bucket(&request.input.bucket).await?.require(Right::Read).await?;
+    Ok(S3Response::new(GetBucketLocationOutput { location_constraint: Some(REGION.to_owned().into()) }))
+}
+
+pub async fn get_bucket_versioning(
+    account: &Account,
+    request: S3Request<GetBucketVersioningInput>,
+) -> Reply<GetBucketVersioningOutput> {
+    let bucket = account.bucket(&request.input.bucket).await?;
+    let status = match bucket.timeline(bucket.recency).await?.now() {
+        Versioning::Never => None,
+        Versioning::Enabled => Some(BucketVersioningStatus::ENABLED),
+        Versioning::Suspended => Some(BucketVersioningStatus::SUSPENDED),
+    };
+    let status = status.map(BucketVersioningStatus::from_static);
+    Ok(S3Response::new(GetBucketVersioningOutput { status, mfa_delete: None }))
+}
+
+pub async fn put_bucket_versioning(
+    account: &Account,
+    request: S3Request<PutBucketVersioningInput>,
+) -> Reply<PutBucketVersioningOutput> {
+    let VersioningConfiguration { status, mfa_delete } = request.input.versioning_configuration;
+    if mfa_delete.is_some_and(|asked| asked.as_str() != MFADelete::DISABLED) {
+        fail!(NotImplemented, "MFA delete is not supported");
+    }
+    let state = match status.as_ref().map(BucketVersioningStatus::as_str) {
+        Some(BucketVersioningStatus::ENABLED) => Versioning::Enabled,
+        Some(BucketVersioningStatus::SUSPENDED) => Versioning::Suspended,
+        _ => fail!(MalformedXML, "versioning is either Enabled or Suspended"),
+    };
+    account.bucket(&request.input.bucket).await?.set_versioning(state).await?;
+    Ok(S3Response::new(Default::default()))
+}

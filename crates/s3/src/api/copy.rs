@@ -1,0 +1,139 @@
+//! Copying an object, or a range of one into a part. Within a project, the copy shares the source's chunks.
+
+use std::ops::Range;
+
+use http::HeaderMap;
+use keel_client::Error;
+use s3s::dto::{CopyObjectInput, CopyObjectOutput, CopyObjectResult, CopyPartResult, CopySource};
+use s3s::dto::{MetadataDirective, UploadPartCopyInput, UploadPartCopyOutput};
+use s3s::{S3Request, S3Response};
+use tokio_util::io::InspectWriter;
+
+use super::get::{Found, find};
+use super::multipart::part_number;
+use super::{Reply, show};
+use crate::bucket::{Account, Attempt, Change, Conditions, Labels, Verdict, Written};
+use crate::checksum::{Algorithm, Checksum, Hasher, with_checksum};
+use crate::failure::{Result, fail};
+
+pub async fn copy_object(account: &Account, request: S3Request<CopyObjectInput>) -> Reply<CopyObjectOutput> {
+    let S3Request { input, headers, .. } = request;
+    let bucket = account.bucket(&input.bucket).await?;
+    let (key, conditions) = (bucket.key(&input.key)?, Conditions::of(&headers, "")?);
+    // A retry is answered before the source is looked at, since the first attempt may have replaced it.
+    let attempt = Attempt::of(&headers, &input.copy_source.format_to_string());
+    if attempt.is_retry()
+        && let Some((written, version)) = bucket.written(&key, attempt).await?
+        && let Some(content) = version.content
+    {
+        let labels = Labels(version.metadata);
+        return Ok(copied(&labels, labels.etag(content), &written, None));
+    }
+    let (source, is_of_a_version) = source(account, &input.copy_source, &headers).await?;
+    let old = &source.object.labels;
+    let labels = match input.metadata_directive.as_ref().map(MetadataDirective::as_str) {
+        Some(MetadataDirective::REPLACE) => Labels::of_request(&headers)?,
+        None | Some(MetadataDirective::COPY) if source.key == key && !is_of_a_version => {
+            fail!(InvalidRequest, "a copy of an object onto itself must replace its metadata");
+        }
+        None | Some(MetadataDirective::COPY) => old.description(),
+        Some(_) => fail!(InvalidArgument, "the metadata directive is COPY or REPLACE"),
+    };
+    let mut checksum = old.checksum();
+    let wanted = input.checksum_algorithm.and_then(|name| Algorithm::named(name.as_str()));
+    if wanted.is_some() && wanted != checksum.as_ref().map(|checksum| checksum.algorithm) {
+        checksum = digests(account, &source, 0..source.content.size, wanted).await?.1;
+    }
+    let labels = labels.with_digests(&source.etag(), checksum.as_ref());
+    let staged = bucket.user.stage_copy(&source.key, source.content, &key).await?;
+    let written = bucket.write(&key, Change::Save(staged), labels.clone(), &conditions, attempt).await?;
+    Ok(copied(&labels, source.etag(), &written, show::id(source.id)))
+}
+
+fn copied(
+    labels: &Labels,
+    etag: String,
+    written: &Written,
+    source_id: Option<String>,
+) -> S3Response<CopyObjectOutput> {
+    let result = CopyObjectResult {
+        e_tag: show::etag(etag),
+        last_modified: show::time(written.time),
+        ..Default::default()
+    };
+    S3Response::new(CopyObjectOutput {
+        copy_object_result: Some(with_checksum!(result, labels.checksum())),
+        copy_source_version_id: source_id,
+        version_id: show::id(written.id),
+        ..Default::default()
+    })
+}
+
+/// The range is read, since only its bytes can give its MD5. It is not sent back.
+pub async fn upload_part_copy(
+    account: &Account,
+    request: S3Request<UploadPartCopyInput>,
+) -> Reply<UploadPartCopyOutput> {
+    let S3Request { input, headers, .. } = request;
+    let (bucket, number) = (account.bucket(&input.bucket).await?, part_number(input.part_number)?);
+    let (upload, (source, _)) = tokio::try_join!(
+        bucket.upload(&input.key, &input.upload_id),
+        source(account, &input.copy_source, &headers)
+    )?;
+    let range = source_range(input.copy_source_range.as_deref(), source.content.size)?;
+
+    let (key, ranges) = (bucket.part_key(&upload, number), [(source.content, range.clone())]);
+    let ((md5, checksum), staged) = tokio::try_join!(
+        digests(account, &source, range, upload.algorithm),
+        bucket.user.stage_joined(&source.key, &ranges, &key)
+    )?;
+    let etag = hex::encode(md5);
+    let time = bucket
+        .save_part(&upload, number, staged, Labels::default().with_digests(&etag, checksum.as_ref()))
+        .await?;
+
+    let result =
+        CopyPartResult { e_tag: show::etag(etag), last_modified: show::time(time), ..Default::default() };
+    Ok(S3Response::new(UploadPartCopyOutput {
+        copy_part_result: Some(with_checksum!(result, checksum)),
+        copy_source_version_id: show::id(source.id),
+        ..Default::default()
+    }))
+}
+
+/// The source, if its conditions hold, and whether it was named by its version.
+async fn source(account: &Account, source: &CopySource, headers: &HeaderMap) -> Result<(Found, bool)> {
+    let CopySource::Bucket { bucket, key, version_id } = source else {
+        fail!(NotImplemented, "access points are not supported");
+    };
+    let found = find(account.bucket(bucket).await?, key, version_id.as_deref(), None).await?;
+    if Conditions::of(headers, "x-amz-copy-source-")?.judge(&found.etag(), found.object.time)
+        != Verdict::Holds
+    {
+        fail!(PreconditionFailed, "the source is not as the condition requires");
+    }
+    Ok((found, version_id.is_some()))
+}
+
+fn source_range(asked: Option<&str>, size: u64) -> Result<Range<u64>> {
+    match asked.map(s3s::dto::Range::parse) {
+        None => Ok(0..size),
+        Some(Ok(s3s::dto::Range::Int { first, last: Some(last) })) if last < size => Ok(first..last + 1),
+        Some(Ok(s3s::dto::Range::Int { last: Some(_), .. })) => {
+            fail!(InvalidRange, "the source has only {size} bytes")
+        }
+        Some(_) => fail!(InvalidArgument, "the source's range must have the form bytes=first-last"),
+    }
+}
+
+async fn digests(
+    account: &Account,
+    source: &Found,
+    range: Range<u64>,
+    wanted: Option<Algorithm>,
+) -> Result<([u8; 16], Option<Checksum>), Error> {
+    let mut hasher = Hasher::new(wanted);
+    let sink = InspectWriter::new(tokio::io::sink(), |bytes| hasher.update(bytes));
+    account.user.download(&source.key, source.content, range, sink).await?;
+    Ok(hasher.finish())
+}

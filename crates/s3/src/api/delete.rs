@@ -1,0 +1,122 @@
+//! Deleting objects, and single versions.
+
+use std::collections::BTreeMap;
+
+use futures_util::{StreamExt, stream};
+use http::HeaderMap;
+use keel_client::Recency;
+use s3s::dto::{DeleteObjectInput, DeleteObjectOutput, DeleteObjectsInput, DeleteObjectsOutput};
+use s3s::dto::{DeletedObject, ETag, Error, ObjectIdentifier};
+use s3s::{S3Request, S3Response};
+
+use super::{Reply, show};
+use crate::bucket::{Account, Attempt, Bucket, Change, Conditions, Labels, VersionId, Versioning};
+use crate::failure::{Result, fail};
+
+const MOST_OBJECTS: usize = 1000;
+const KEYS_AT_ONCE: usize = 256;
+
+pub async fn delete_object(
+    account: &Account,
+    request: S3Request<DeleteObjectInput>,
+) -> Reply<DeleteObjectOutput> {
+    let S3Request { input, headers, .. } = request;
+    let (bucket, conditions) = (account.bucket(&input.bucket).await?, Conditions::of(&headers, "")?);
+    let deleted = delete(bucket, &input.key, input.version_id, &conditions, &headers).await?;
+    let version_id = deleted.version_id.or(deleted.delete_marker_version_id);
+    Ok(S3Response::new(DeleteObjectOutput {
+        delete_marker: deleted.delete_marker,
+        version_id,
+        ..Default::default()
+    }))
+}
+
+pub async fn delete_objects(
+    account: &Account,
+    request: S3Request<DeleteObjectsInput>,
+) -> Reply<DeleteObjectsOutput> {
+    let S3Request { input, headers, .. } = request;
+    if !(1..=MOST_OBJECTS).contains(&input.delete.objects.len()) {
+        fail!(MalformedXML, "name from 1 to {MOST_OBJECTS} objects");
+    }
+    let bucket = account.bucket(&input.bucket).await?;
+    // The versions of one key take turns, or they would only get in each other's way.
+    let mut keys = BTreeMap::<_, Vec<_>>::new();
+    for object in input.delete.objects {
+        keys.entry(object.key.clone()).or_default().push(object);
+    }
+    let results = stream::iter(keys).map(|(_, objects)| delete_in_turn(bucket, objects, &headers));
+    let (mut deleted, mut errors) = (Vec::new(), Vec::new());
+    for result in results.buffered(KEYS_AT_ONCE).concat().await {
+        match result {
+            Ok(_) if input.delete.quiet == Some(true) => {}
+            Ok(object) => deleted.push(object),
+            Err(error) => errors.push(error),
+        }
+    }
+    Ok(S3Response::new(DeleteObjectsOutput {
+        deleted: Some(deleted),
+        errors: Some(errors),
+        ..Default::default()
+    }))
+}
+
+async fn delete_in_turn(
+    bucket: Bucket<'_>,
+    objects: Vec<ObjectIdentifier>,
+    headers: &HeaderMap,
+) -> Vec<Result<DeletedObject, Error>> {
+    let mut results = Vec::new();
+    for ObjectIdentifier { key, version_id, e_tag, last_modified_time, size } in objects {
+        let result = if last_modified_time.is_some() || size.is_some() {
+            Err(s3s::s3_error!(NotImplemented, "a delete can be conditioned on the ETag alone").into())
+        } else {
+            delete(
+                bucket,
+                &key,
+                version_id.clone(),
+                &Conditions::matching(e_tag.map(ETag::into_value)),
+                headers,
+            )
+            .await
+        };
+        results.push(result.map_err(|failure| Error {
+            code: Some(failure.0.code().as_str().to_owned()),
+            message: failure.0.message().map(str::to_owned),
+            key: Some(key),
+            version_id,
+        }));
+    }
+    results
+}
+
+async fn delete(
+    bucket: Bucket<'_>,
+    path: &str,
+    version_id: Option<String>,
+    conditions: &Conditions,
+    headers: &HeaderMap,
+) -> Result<DeletedObject> {
+    let key = bucket.key(path)?;
+    let id = match version_id.as_deref().map(str::parse).transpose()? {
+        // That is the object itself, which any writer may delete.
+        Some(VersionId::Null) if bucket.timeline(Recency::Fresh).await?.now() == Versioning::Never => None,
+        id => id,
+    };
+    let marker = match id {
+        Some(_) if !conditions.is_none() => fail!(NotImplemented, "deleting one version takes no condition"),
+        Some(id) => {
+            bucket.erase(&key, id).await?.filter(|erased| erased.content.is_none()).map(|marker| marker.id)
+        }
+        None => {
+            let (change, attempt) = (Change::Delete { again: false }, Attempt::of(headers, "delete"));
+            bucket.write(&key, change, Labels::default(), conditions, attempt).await?.id
+        }
+    };
+    Ok(DeletedObject {
+        key: Some(key.path),
+        version_id,
+        delete_marker: marker.map(|_| true),
+        delete_marker_version_id: show::id(marker),
+    })
+}

@@ -1,0 +1,225 @@
+//! Reading an object. No byte is sent before it is verified, and a small object takes one round trip.
+
+use std::ops;
+
+use bytes::Bytes;
+use http::header::{CONTENT_RANGE, CONTENT_TYPE, ETAG, LAST_MODIFIED};
+use http::{HeaderMap, HeaderName, HeaderValue};
+use keel_client::{Pick, WHOLE};
+use keel_proof::Key;
+use keel_proof::content::{CHUNK_BYTES, Content};
+use s3s::dto::{GetObjectInput, GetObjectOutput, GetObjectTaggingInput, GetObjectTaggingOutput};
+use s3s::dto::{HeadObjectInput, HeadObjectOutput, Range, StreamingBlob};
+use s3s::{S3Error, S3Request, S3Response, s3_error};
+use tokio_util::io::ReaderStream;
+
+use super::{Reply, show};
+use crate::bucket::{Account, Bucket, Conditions, Object, STANDARD_HEADERS, Verdict, VersionId, Versioning};
+use crate::failure::{Failure, Result, fail};
+
+/// How much of a large object is handed to the connection at a time.
+const SIP: usize = 256 * 1024;
+
+/// A version of an object that is no delete marker.
+pub struct Found {
+    pub key: Key,
+    pub object: Object,
+    pub content: Content,
+    /// `None` in a bucket that had never been versioned.
+    pub id: Option<VersionId>,
+    /// The bytes that were asked for, if they came along.
+    bytes: Option<Bytes>,
+}
+
+/// What GET and HEAD have in common.
+struct Wish<'a> {
+    headers: &'a HeaderMap,
+    query: &'a str,
+    range: Option<Range>,
+    part: Option<i32>,
+}
+
+pub async fn get_object(account: &Account, request: S3Request<GetObjectInput>) -> Reply<GetObjectOutput> {
+    let S3Request { input, headers, uri, .. } = &request;
+    let bucket = account.bucket(&input.bucket).await?;
+    let asked = match input.range {
+        Some(Range::Int { first, last }) => first..last.map_or(u64::MAX, |last| last.saturating_add(1)),
+        _ => WHOLE,
+    };
+    let found = find(bucket, &input.key, input.version_id.as_deref(), Some(asked.clone())).await?;
+    let wish =
+        Wish { headers, query: uri.query().unwrap_or_default(), range: input.range, part: input.part_number };
+    let (range, headers) = wish.grant(&found)?;
+    let Found { key, content, bytes, .. } = found;
+    let body = match bytes {
+        Some(bytes) => {
+            whole(bytes.slice((range.start - asked.start) as usize..(range.end - asked.start) as usize))
+        }
+        None if range.end - range.start <= CHUNK_BYTES => {
+            whole(bucket.user.fetch(&key, content, range).await?)
+        }
+        None => streamed(bucket, key, content, range),
+    };
+    Ok(S3Response::with_headers(GetObjectOutput { body: Some(body), ..Default::default() }, headers))
+}
+
+pub async fn head_object(account: &Account, request: S3Request<HeadObjectInput>) -> Reply<HeadObjectOutput> {
+    let S3Request { input, headers, uri, .. } = &request;
+    let found =
+        find(account.bucket(&input.bucket).await?, &input.key, input.version_id.as_deref(), None).await?;
+    let wish =
+        Wish { headers, query: uri.query().unwrap_or_default(), range: input.range, part: input.part_number };
+    Ok(S3Response::with_headers(Default::default(), wish.grant(&found)?.1))
+}
+
+/// No object has tags. The aws command asks before it copies one.
+pub async fn get_object_tagging(
+    account: &Account,
+    request: S3Request<GetObjectTaggingInput>,
+) -> Reply<GetObjectTaggingOutput> {
+    let input = request.input;
+    let found =
+        find(account.bucket(&input.bucket).await?, &input.key, input.version_id.as_deref(), None).await?;
+    Ok(S3Response::new(GetObjectTaggingOutput { tag_set: Vec::new(), version_id: show::id(found.id) }))
+}
+
+/// The current version of an object, or the one with this id.
+pub async fn find(
+    bucket: Bucket<'_>,
+    path: &str,
+    id: Option<&str>,
+    bytes: Option<ops::Range<u64>>,
+) -> Result<Found> {
+    let (key, id) = (bucket.key(path)?, id.map(str::parse::<VersionId>).transpose()?);
+    let (latest, bytes) = match bytes.filter(|_| id.is_none()) {
+        Some(range) => bucket.user.peek(&key, Pick::Latest, range, bucket.recency).await?.value,
+        None => (bucket.user.stat(&key, Pick::Latest, bucket.recency).await?.value, None),
+    };
+    let missing = || match id {
+        Some(_) => s3_error!(NoSuchVersion, "there is no such version"),
+        None => s3_error!(NoSuchKey, "there is no such object"),
+    };
+    let latest = latest.ok_or_else(missing)?;
+    let timeline = bucket.timeline_until(latest.time).await?;
+    let object = match id {
+        Some(id) => bucket.stack(&key, latest, &timeline).find(id).await?,
+        None => Object::of(latest, &timeline),
+    };
+    let object = object.ok_or_else(missing)?;
+    let Some(content) = object.content else {
+        let error =
+            if id.is_some() { s3_error!(MethodNotAllowed, "that is a delete marker") } else { missing() };
+        let headers = [("x-amz-delete-marker", "true".into()), ("x-amz-version-id", object.id.to_string())];
+        return Err(with_headers(error, header_map(headers)));
+    };
+    let id = (timeline.now() != Versioning::Never).then_some(object.id);
+    Ok(Found { key, object, content, id, bytes })
+}
+
+impl Found {
+    pub fn etag(&self) -> String {
+        self.object.labels.etag(self.content)
+    }
+}
+
+impl Wish<'_> {
+    /// The bytes to send, and the reply's headers.
+    fn grant(&self, found: &Found) -> Result<(ops::Range<u64>, HeaderMap)> {
+        let (Found { object, content, .. }, etag) = (found, found.etag());
+        let modified = httpdate::fmt_http_date(show::system_time(object.time));
+        let mut headers = header_map([(ETAG, format!("\"{etag}\"")), (LAST_MODIFIED, modified)]);
+        match Conditions::of(self.headers, "")?.judge(&etag, object.time) {
+            Verdict::Fails => fail!(PreconditionFailed, "the object is not as the condition requires"),
+            Verdict::NotModified => return Err(with_headers(s3_error!(NotModified), headers)),
+            Verdict::Holds => {}
+        }
+        let mut more = vec![("accept-ranges", "bytes".to_owned())];
+        let range = self.range(found, &mut more)?;
+        if let Some(ops::Range { start, end }) = range {
+            more.push(("content-range", format!("bytes {start}-{}/{}", end - 1, content.size)));
+        } else if let Some(checksum) = object.labels.checksum()
+            && self.headers.contains_key("x-amz-checksum-mode")
+        {
+            // Never with a range: SDKs would compare it with the bytes that they get.
+            more.extend([
+                ("x-amz-checksum-type", checksum.kind().into()),
+                (checksum.algorithm.header(), checksum.value),
+            ]);
+        }
+        let range = range.unwrap_or(0..content.size);
+        more.push(("content-length", (range.end - range.start).to_string()));
+        more.extend(found.id.map(|id| ("x-amz-version-id", id.to_string())));
+
+        headers.insert(CONTENT_TYPE, HeaderValue::from_static("binary/octet-stream"));
+        headers.extend(HeaderMap::from_iter(object.labels.headers()));
+        headers.extend(header_map(self.overrides()));
+        headers.extend(header_map(more));
+        Ok((range, headers))
+    }
+
+    /// `None` for the whole object.
+    fn range(&self, found: &Found, headers: &mut Vec<(&str, String)>) -> Result<Option<ops::Range<u64>>> {
+        let (size, labels) = (found.content.size, &found.object.labels);
+        let range = match (self.range, self.part) {
+            (None, None) => return Ok(None),
+            (Some(_), Some(_)) => fail!(InvalidRequest, "ask for a range or for a part, not both"),
+            (Some(range), None) => range.check(size).unwrap_or_default(),
+            (None, Some(number)) => {
+                let Some(sizes) =
+                    (if labels.is_multipart() { labels.part_sizes() } else { Some(vec![size]) })
+                else {
+                    fail!(NotImplemented, "this object's parts are too uneven to be read by number");
+                };
+                let Some(through) = usize::try_from(number).ok().and_then(|n| sizes.get(..n)?.split_last())
+                else {
+                    fail!(InvalidPart, "the object has no such part");
+                };
+                headers
+                    .extend(labels.is_multipart().then(|| ("x-amz-mp-parts-count", sizes.len().to_string())));
+                let start = through.1.iter().fold(0, |start: u64, size| start.saturating_add(*size));
+                if size == 0 {
+                    return Ok(None);
+                }
+                start..start.saturating_add(*through.0).min(size)
+            }
+        };
+        if range.is_empty() {
+            let error = s3_error!(InvalidRange, "the object has {size} bytes, none of them in that range");
+            return Err(with_headers(error, header_map([(CONTENT_RANGE, format!("bytes */{size}"))])));
+        }
+        Ok(Some(range))
+    }
+
+    /// `response-content-type` and its kin.
+    fn overrides(&self) -> impl Iterator<Item = (&'static str, String)> {
+        form_urlencoded::parse(self.query.as_bytes()).filter_map(|(name, value)| {
+            let name = name.strip_prefix("response-")?;
+            Some((*STANDARD_HEADERS.iter().find(|header| **header == name)?, value.into_owned()))
+        })
+    }
+}
+
+fn whole(bytes: Bytes) -> StreamingBlob {
+    s3s::Body::from(bytes).into()
+}
+
+/// If the download fails, the body ends short of its length, and the connection is broken off.
+fn streamed(bucket: Bucket<'_>, key: Key, content: Content, range: ops::Range<u64>) -> StreamingBlob {
+    let (user, (reader, writer)) = (bucket.user.clone(), tokio::io::duplex(SIP));
+    tokio::spawn(async move { user.download(&key, content, range, writer).await });
+    StreamingBlob::wrap(ReaderStream::with_capacity(reader, SIP))
+}
+
+/// Leaves out what cannot be a header.
+fn header_map<Name: TryInto<HeaderName>>(headers: impl IntoIterator<Item = (Name, String)>) -> HeaderMap {
+    headers
+        .into_iter()
+        .filter_map(|(name, value)| Some((name.try_into().ok()?, value.try_into().ok()?)))
+        .collect()
+}
+
+fn with_headers(mut error: S3Error, mut headers: HeaderMap) -> Failure {
+    headers.insert(CONTENT_TYPE, HeaderValue::from_static("application/xml"));
+    error.set_headers(headers);
+    error.into()
+}

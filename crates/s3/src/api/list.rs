@@ -1,0 +1,128 @@
+//! Both kinds of listing. They differ only in how they say where to go on.
+
+use keel_proof::Listed;
+use s3s::dto::{CommonPrefix, ListObjectsInput, ListObjectsOutput, ListObjectsV2Input, ListObjectsV2Output};
+use s3s::{S3Request, S3Response, dto};
+
+use super::Reply;
+use super::show::{self, Names};
+use crate::bucket::{Account, Bucket, Labels, Listing, Object};
+use crate::failure::{Result, fail};
+
+struct Ask<'a> {
+    prefix: &'a str,
+    delimiter: Option<&'a str>,
+    after: &'a str,
+    size: usize,
+    names: Names,
+    owners: bool,
+}
+
+#[derive(Default)]
+struct Page {
+    objects: Vec<dto::Object>,
+    folders: Vec<CommonPrefix>,
+    /// The last name, if more follow it.
+    goes_on_after: Option<String>,
+}
+
+pub async fn list_objects(
+    account: &Account,
+    request: S3Request<ListObjectsInput>,
+) -> Reply<ListObjectsOutput> {
+    let input = request.input;
+    let ask = Ask {
+        prefix: input.prefix.as_deref().unwrap_or_default(),
+        delimiter: input.delimiter.as_deref().filter(|delimiter| !delimiter.is_empty()),
+        after: input.marker.as_deref().unwrap_or_default(),
+        size: show::page_size(input.max_keys)?,
+        names: Names::new(input.encoding_type.as_ref())?,
+        owners: true,
+    };
+    let page = ask.page(account.bucket(&input.bucket).await?).await?;
+    Ok(S3Response::new(ListObjectsOutput {
+        // S3 leaves this one name as it is, and SDKs count on that.
+        prefix: Some(ask.prefix.to_owned()),
+        delimiter: ask.names.of_some(ask.delimiter),
+        marker: Some(ask.names.of(ask.after)),
+        max_keys: Some(ask.size as i32),
+        is_truncated: Some(page.goes_on_after.is_some()),
+        next_marker: ask.names.of_some(page.goes_on_after.as_deref()),
+        contents: Some(page.objects),
+        common_prefixes: Some(page.folders),
+        name: Some(input.bucket),
+        encoding_type: input.encoding_type,
+        ..Default::default()
+    }))
+}
+
+pub async fn list_objects_v2(
+    account: &Account,
+    request: S3Request<ListObjectsV2Input>,
+) -> Reply<ListObjectsV2Output> {
+    let input = request.input;
+    let after = match input.continuation_token.as_deref().filter(|token| !token.is_empty()) {
+        None => input.start_after.clone().unwrap_or_default(),
+        Some(token) => match hex::decode(token).map(String::from_utf8) {
+            Ok(Ok(after)) => after,
+            _ => fail!(InvalidArgument, "that is not a continuation token"),
+        },
+    };
+    let ask = Ask {
+        prefix: input.prefix.as_deref().unwrap_or_default(),
+        delimiter: input.delimiter.as_deref().filter(|delimiter| !delimiter.is_empty()),
+        after: &after,
+        size: show::page_size(input.max_keys)?,
+        names: Names::new(input.encoding_type.as_ref())?,
+        owners: input.fetch_owner == Some(true),
+    };
+    let page = ask.page(account.bucket(&input.bucket).await?).await?;
+    Ok(S3Response::new(ListObjectsV2Output {
+        prefix: Some(ask.names.of(ask.prefix)),
+        delimiter: ask.names.of_some(ask.delimiter),
+        start_after: ask.names.of_some(input.start_after.as_deref()),
+        max_keys: Some(ask.size as i32),
+        key_count: Some((page.objects.len() + page.folders.len()) as i32),
+        is_truncated: Some(page.goes_on_after.is_some()),
+        next_continuation_token: page.goes_on_after.map(hex::encode),
+        contents: Some(page.objects),
+        common_prefixes: Some(page.folders),
+        name: Some(input.bucket),
+        continuation_token: input.continuation_token,
+        encoding_type: input.encoding_type,
+        ..Default::default()
+    }))
+}
+
+impl Ask<'_> {
+    async fn page(&self, bucket: Bucket<'_>) -> Result<Page> {
+        let mut listing = Listing::new(bucket, bucket.key(self.prefix)?, self.after);
+        (listing.delimiter, listing.wanted) = (self.delimiter, self.size as u32 + 1);
+        let (mut page, mut last) = (Page::default(), None);
+        while let Some(item) = listing.next().await? {
+            if page.objects.len() + page.folders.len() == self.size {
+                page.goes_on_after = last;
+                break;
+            }
+            last = Some(match item {
+                Listed::Folder { path } => {
+                    page.folders.push(self.names.folder(&path));
+                    path
+                }
+                Listed::File { path, version } => {
+                    page.objects.extend(version.content.map(|content| dto::Object {
+                        key: Some(self.names.of(&path)),
+                        size: Some(content.size as i64),
+                        last_modified: show::time(Object::time_of(&version)),
+                        owner: self.owners.then(|| show::owner(version.author)).flatten(),
+                        e_tag: show::etag(Labels(version.metadata).etag(content)),
+                        storage_class: show::standard(),
+                        ..Default::default()
+                    }));
+                    path
+                }
+            });
+        }
+        Ok(page)
+    }
+}

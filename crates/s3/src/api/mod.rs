@@ -1,0 +1,74 @@
+//! S3's operations. Those that are not listed here are answered with `NotImplemented`.
+
+mod body;
+mod buckets;
+mod copy;
+mod delete;
+mod get;
+mod list;
+mod multipart;
+mod put;
+mod show;
+mod unfinished;
+mod versions;
+
+use std::collections::BTreeMap;
+
+use s3s::dto::*;
+use s3s::{S3, S3Request, S3Response, S3Result, s3_error};
+
+use crate::bucket::Account;
+use crate::failure::Result;
+
+type Reply<T> = Result<S3Response<T>>;
+
+/// The accounts, by their access key's id.
+pub struct Api(BTreeMap<String, Account>);
+
+impl Api {
+    pub fn new(accounts: impl IntoIterator<Item = (String, Account)>) -> Self {
+        Self(accounts.into_iter().collect())
+    }
+
+    fn account<T>(&self, request: &S3Request<T>) -> S3Result<&Account> {
+        let account = request.credentials.as_ref().and_then(|signer| self.0.get(&signer.access_key));
+        account.ok_or_else(|| s3_error!(AccessDenied))
+    }
+}
+
+macro_rules! operations {
+    ($($module:ident::$name:ident($input:ty) -> $output:ty;)*) => {
+        #[async_trait::async_trait]
+        impl S3 for Api {
+            $(async fn $name(&self, request: S3Request<$input>) -> S3Result<S3Response<$output>> {
+                $module::$name(self.account(&request)?, request).await.map_err(|failure| failure.0)
+            })*
+        }
+    };
+}
+
+operations! {
+    buckets::list_buckets(ListBucketsInput) -> ListBucketsOutput;
+    buckets::create_bucket(CreateBucketInput) -> CreateBucketOutput;
+    buckets::head_bucket(HeadBucketInput) -> HeadBucketOutput;
+    buckets::get_bucket_location(GetBucketLocationInput) -> GetBucketLocationOutput;
+    buckets::get_bucket_versioning(GetBucketVersioningInput) -> GetBucketVersioningOutput;
+    buckets::put_bucket_versioning(PutBucketVersioningInput) -> PutBucketVersioningOutput;
+    get::get_object(GetObjectInput) -> GetObjectOutput;
+    get::head_object(HeadObjectInput) -> HeadObjectOutput;
+    get::get_object_tagging(GetObjectTaggingInput) -> GetObjectTaggingOutput;
+    put::put_object(PutObjectInput) -> PutObjectOutput;
+    copy::copy_object(CopyObjectInput) -> CopyObjectOutput;
+    copy::upload_part_copy(UploadPartCopyInput) -> UploadPartCopyOutput;
+    delete::delete_object(DeleteObjectInput) -> DeleteObjectOutput;
+    delete::delete_objects(DeleteObjectsInput) -> DeleteObjectsOutput;
+    list::list_objects(ListObjectsInput) -> ListObjectsOutput;
+    list::list_objects_v2(ListObjectsV2Input) -> ListObjectsV2Output;
+    versions::list_object_versions(ListObjectVersionsInput) -> ListObjectVersionsOutput;
+    multipart::create_multipart_upload(CreateMultipartUploadInput) -> CreateMultipartUploadOutput;
+    multipart::upload_part(UploadPartInput) -> UploadPartOutput;
+    multipart::complete_multipart_upload(CompleteMultipartUploadInput) -> CompleteMultipartUploadOutput;
+    multipart::abort_multipart_upload(AbortMultipartUploadInput) -> AbortMultipartUploadOutput;
+    unfinished::list_parts(ListPartsInput) -> ListPartsOutput;
+    unfinished::list_multipart_uploads(ListMultipartUploadsInput) -> ListMultipartUploadsOutput;
+}

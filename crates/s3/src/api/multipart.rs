@@ -1,0 +1,223 @@
+//! Writing an object in parts.
+
+use keel_client::{Recency, WHOLE};
+use s3s::dto::{AbortMultipartUploadInput, AbortMultipartUploadOutput, ChecksumType, CompletedPart};
+use s3s::dto::{CompleteMultipartUploadInput, CompleteMultipartUploadOutput};
+use s3s::dto::{CreateMultipartUploadInput, CreateMultipartUploadOutput, UploadPartInput, UploadPartOutput};
+use s3s::{S3Request, S3Response};
+
+use super::body::{Body, Received};
+use super::{Reply, show};
+use crate::bucket::{Account, Attempt, Change, Conditions, Labels, Part, Upload, Written};
+use crate::checksum::{Algorithm, Checksum, Hasher, with_checksum};
+use crate::failure::{Result, fail};
+
+const MOST_PARTS: i32 = 10_000;
+
+/// S3's limit, for every part but the last.
+const SMALLEST_PART: u64 = 5 * 1024 * 1024;
+
+pub async fn create_multipart_upload(
+    account: &Account,
+    request: S3Request<CreateMultipartUploadInput>,
+) -> Reply<CreateMultipartUploadOutput> {
+    let S3Request { input, headers, .. } = request;
+    let bucket = account.bucket(&input.bucket).await?;
+    let algorithm = input.checksum_algorithm.as_ref().and_then(|name| Algorithm::named(name.as_str()));
+    let full_object = match input.checksum_type.as_ref().map(ChecksumType::as_str) {
+        None => algorithm == Some(Algorithm::Crc64Nvme),
+        Some(ChecksumType::FULL_OBJECT) if algorithm.and_then(Algorithm::crc).is_some() => true,
+        Some(ChecksumType::COMPOSITE) if algorithm.is_some_and(|it| it != Algorithm::Crc64Nvme) => false,
+        Some(_) => fail!(InvalidRequest, "that type of checksum does not go with that algorithm"),
+    };
+    let upload = Upload {
+        id: Upload::new_id(),
+        path: bucket.key(&input.key)?.path,
+        started: keel_net::now(),
+        author: bucket.user.key(),
+        description: Labels::of_request(&headers)?,
+        algorithm,
+        full_object,
+    };
+    bucket.begin_upload(&upload).await?;
+    Ok(S3Response::new(CreateMultipartUploadOutput {
+        bucket: Some(input.bucket),
+        key: Some(input.key),
+        upload_id: Some(upload.id),
+        checksum_algorithm: input.checksum_algorithm,
+        checksum_type: input.checksum_type,
+        ..Default::default()
+    }))
+}
+
+pub async fn upload_part(account: &Account, request: S3Request<UploadPartInput>) -> Reply<UploadPartOutput> {
+    let S3Request { input, headers, trailing_headers: trailers, .. } = request;
+    let (bucket, number) = (account.bucket(&input.bucket).await?, part_number(input.part_number)?);
+    // Any age will do here, since saving the part finds out whether the upload has ended.
+    let upload = match bucket.find_upload(&input.key, &input.upload_id, Recency::NEVER_BACKWARD).await {
+        Ok(Some(upload)) => upload,
+        _ => bucket.upload(&input.key, &input.upload_id).await?,
+    };
+    let body = Body { bytes: input.body, headers: &headers, trailers };
+    let Received { staged, etag, checksum } =
+        body.stage(bucket, &bucket.part_key(&upload, number), upload.algorithm).await?;
+    bucket
+        .save_part(&upload, number, staged, Labels::default().with_digests(&etag, checksum.as_ref()))
+        .await?;
+    Ok(S3Response::new(with_checksum!(
+        UploadPartOutput { e_tag: show::etag(etag), ..Default::default() },
+        checksum
+    )))
+}
+
+/// Completing an upload again, with the same parts, gets the first answer.
+pub async fn complete_multipart_upload(
+    account: &Account,
+    request: S3Request<CompleteMultipartUploadInput>,
+) -> Reply<CompleteMultipartUploadOutput> {
+    let S3Request { mut input, headers, .. } = request;
+    let bucket = account.bucket(&input.bucket).await?;
+    let (key, conditions) = (bucket.key(&input.key)?, Conditions::of(&headers, "")?);
+    let named = input.multipart_upload.take().and_then(|upload| upload.parts).unwrap_or_default();
+    let etag = etag_of(&named)?;
+    let attempt = Attempt::named(&format!("{} {etag}", input.upload_id));
+
+    let (upload, earlier) = tokio::try_join!(
+        bucket.find_upload(&input.key, &input.upload_id, Recency::Fresh),
+        bucket.written(&key, attempt)
+    )?;
+    let (written, labels) = match (earlier, &upload) {
+        (Some((written, version)), _) => (written, Labels(version.metadata)),
+        (None, None) => fail!(NoSuchUpload, "there is no such upload; it may have been aborted"),
+        (None, Some(upload)) => {
+            let parts = chosen(&named, bucket.parts(upload).await?)?;
+            let sizes: Vec<_> = parts.iter().map(|part| part.content.size).collect();
+            if input.mpu_object_size.is_some_and(|size| size as u64 != sizes.iter().sum::<u64>()) {
+                fail!(InvalidRequest, "the parts do not add up to x-amz-mp-object-size");
+            }
+            let checksum = checksum_of(upload, &parts, &headers)?;
+            let labels =
+                upload.description.clone().with_digests(&etag, checksum.as_ref()).with_part_sizes(&sizes);
+            let ranges: Vec<_> = parts.iter().map(|part| (part.content, WHOLE)).collect();
+            let staged = bucket.user.stage_joined(&bucket.parts_key(upload), &ranges, &key).await?;
+            (bucket.write(&key, Change::Save(staged), labels.clone(), &conditions, attempt).await?, labels)
+        }
+    };
+    if let Some(upload) = upload {
+        bucket.end_upload(&upload).await?;
+    }
+    Ok(completed(input, etag, &written, labels.checksum()))
+}
+
+fn completed(
+    input: CompleteMultipartUploadInput,
+    etag: String,
+    written: &Written,
+    checksum: Option<Checksum>,
+) -> S3Response<CompleteMultipartUploadOutput> {
+    let reply = CompleteMultipartUploadOutput {
+        location: Some(format!("/{}/{}", input.bucket, show::escaped(&input.key))),
+        bucket: Some(input.bucket),
+        key: Some(input.key),
+        e_tag: show::etag(etag),
+        version_id: show::id(written.id),
+        checksum_type: checksum.as_ref().map(|checksum| checksum.kind().to_owned().into()),
+        ..Default::default()
+    };
+    S3Response::new(with_checksum!(reply, checksum))
+}
+
+pub async fn abort_multipart_upload(
+    account: &Account,
+    request: S3Request<AbortMultipartUploadInput>,
+) -> Reply<AbortMultipartUploadOutput> {
+    let bucket = account.bucket(&request.input.bucket).await?;
+    bucket.end_upload(&bucket.upload(&request.input.key, &request.input.upload_id).await?).await?;
+    Ok(S3Response::new(Default::default()))
+}
+
+pub fn part_number(number: i32) -> Result<i32> {
+    if !(1..=MOST_PARTS).contains(&number) {
+        fail!(InvalidArgument, "a part's number is from 1 to {MOST_PARTS}");
+    }
+    Ok(number)
+}
+
+/// The MD5 of the parts' MD5s, and their number.
+fn etag_of(named: &[CompletedPart]) -> Result<String> {
+    if named.is_empty() {
+        fail!(MalformedXML, "name at least one part");
+    }
+    if !named.is_sorted_by(|a, b| a.part_number < b.part_number) {
+        fail!(InvalidPartOrder, "name the parts in rising order");
+    }
+    let mut hasher = Hasher::new(None);
+    for part in named {
+        match part.e_tag.as_ref().map(|etag| hex::decode(etag.value())) {
+            Some(Ok(md5)) => hasher.update(&md5),
+            _ => fail!(InvalidPart, "name each part with the ETag that it was given"),
+        }
+    }
+    Ok(format!("{}-{}", hex::encode(hasher.finish().0), named.len()))
+}
+
+/// The saved parts that were named. Both lists are in rising order.
+fn chosen(named: &[CompletedPart], saved: Vec<Part>) -> Result<Vec<Part>> {
+    let (mut saved, mut chosen) = (saved.into_iter(), Vec::new());
+    for name in named {
+        let number = name.part_number.unwrap_or_default();
+        match saved.find(|part| part.number == number).filter(|part| is_named_by(part, name)) {
+            Some(part) => chosen.push(part),
+            None => fail!(InvalidPart, "part {number} was not uploaded, or has another ETag or checksum"),
+        }
+    }
+    if let Some(small) = chosen.iter().rev().skip(1).find(|part| part.content.size < SMALLEST_PART) {
+        fail!(EntityTooSmall, "part {} has under 5 MiB, and is not the last", small.number);
+    }
+    Ok(chosen)
+}
+
+fn is_named_by(part: &Part, name: &CompletedPart) -> bool {
+    let kept = with_checksum!(CompletedPart::default(), part.labels.checksum());
+    let checksums = |part: &CompletedPart| {
+        let CompletedPart {
+            checksum_crc32,
+            checksum_crc32c,
+            checksum_crc64nvme,
+            checksum_sha1,
+            checksum_sha256,
+            ..
+        } = part.clone();
+        [checksum_crc32, checksum_crc32c, checksum_crc64nvme, checksum_sha1, checksum_sha256]
+    };
+    name.e_tag.as_ref().is_some_and(|etag| etag.value() == part.labels.etag(part.content))
+        && checksums(name)
+            .into_iter()
+            .zip(checksums(&kept))
+            .all(|(named, kept)| named.is_none() || named == kept)
+}
+
+/// The object's checksum, which must be the one that the request claims, if it claims one.
+fn checksum_of(upload: &Upload, parts: &[Part], headers: &http::HeaderMap) -> Result<Option<Checksum>> {
+    let claimed =
+        Algorithm::ALL.into_iter().find_map(|algorithm| Some((algorithm, headers.get(algorithm.header())?)));
+    let Some(algorithm) = upload.algorithm.or(claimed.map(|(algorithm, _)| algorithm)) else {
+        return Ok(None);
+    };
+    let parts: Option<Vec<_>> =
+        parts.iter().map(|part| Some((part.labels.checksum()?, part.content.size))).collect();
+    let checksum = parts.and_then(|parts| match upload.full_object || upload.algorithm.is_none() {
+        true => Checksum::combined(algorithm, &parts),
+        false => Checksum::composite(algorithm, &parts),
+    });
+    let Some(checksum) = checksum else {
+        fail!(InvalidRequest, "not every part has a checksum of that algorithm")
+    };
+    let digest = |value: &[u8]| value.split(|byte| *byte == b'-').next().map(<[u8]>::to_vec);
+    if claimed.is_some_and(|(of, value)| {
+        of != algorithm || digest(value.as_bytes()) != digest(checksum.value.as_bytes())
+    }) {
+        fail!(BadDigest, "the parts do not match the object's checksum");
+    }
+    Ok(Some(checksum))
+}

@@ -1,0 +1,31 @@
+//! Writing an object in one request.
+
+use s3s::dto::{PutObjectInput, PutObjectOutput};
+use s3s::{S3Request, S3Response};
+
+use super::body::{Body, Received};
+use super::{Reply, show};
+use crate::bucket::{Account, Attempt, Change, Conditions, Labels};
+use crate::checksum::with_checksum;
+
+pub async fn put_object(account: &Account, request: S3Request<PutObjectInput>) -> Reply<PutObjectOutput> {
+    let S3Request { input, headers, trailing_headers: trailers, .. } = request;
+    let bucket = account.bucket(&input.bucket).await?;
+    let (key, labels, conditions) =
+        (bucket.key(&input.key)?, Labels::of_request(&headers)?, Conditions::of(&headers, "")?);
+
+    let body = Body { bytes: input.body, headers: &headers, trailers };
+    let Received { staged, etag, checksum } = body.stage(bucket, &key, None).await?;
+    let labels = labels.with_digests(&etag, checksum.as_ref());
+    let written =
+        bucket.write(&key, Change::Save(staged), labels, &conditions, Attempt::of(&headers, &etag)).await?;
+
+    let checksum_type = checksum.as_ref().map(|checksum| checksum.kind().to_owned().into());
+    let reply = PutObjectOutput {
+        e_tag: show::etag(etag),
+        version_id: show::id(written.id),
+        checksum_type,
+        ..Default::default()
+    };
+    Ok(S3Response::new(with_checksum!(reply, checksum)))
+}

@@ -1,0 +1,80 @@
+//! Keel's values, in the forms that S3's replies take.
+
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
+
+use keel_proof::{PublicKey, Time};
+use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
+use s3s::dto::{CommonPrefix, ETag, EncodingType, Owner, Timestamp};
+
+use crate::bucket::VersionId;
+use crate::failure::{Result, fail};
+
+/// The most names in one reply.
+const PAGE: i32 = 1000;
+
+/// The last moment of the year 9999, past which no date can be written.
+const LAST_DATE: Time = Time(253_402_300_799_000_000);
+
+const ESCAPED: &AsciiSet = &NON_ALPHANUMERIC.remove(b'/').remove(b'-').remove(b'_').remove(b'.').remove(b'~');
+
+/// How a listing writes names. XML cannot hold every character, so a tool may ask for them escaped.
+#[derive(Clone, Copy)]
+pub struct Names {
+    escaped: bool,
+}
+
+impl Names {
+    pub fn new(encoding: Option<&EncodingType>) -> Result<Self> {
+        if encoding.is_some_and(|encoding| encoding.as_str() != EncodingType::URL) {
+            fail!(InvalidArgument, "the only encoding type is url");
+        }
+        Ok(Self { escaped: encoding.is_some() })
+    }
+
+    pub fn of(self, name: &str) -> String {
+        if self.escaped { escaped(name) } else { name.to_owned() }
+    }
+
+    pub fn of_some(self, name: Option<&str>) -> Option<String> {
+        name.map(|name| self.of(name))
+    }
+
+    pub fn folder(self, path: &str) -> CommonPrefix {
+        CommonPrefix { prefix: Some(self.of(path)) }
+    }
+}
+
+pub fn escaped(name: &str) -> String {
+    utf8_percent_encode(name, ESCAPED).to_string()
+}
+
+pub fn page_size(asked: Option<i32>) -> Result<usize> {
+    match usize::try_from(asked.unwrap_or(PAGE).min(PAGE)) {
+        Ok(size) => Ok(size),
+        Err(_) => fail!(InvalidArgument, "a page cannot have fewer than no items"),
+    }
+}
+
+pub fn system_time(time: Time) -> SystemTime {
+    UNIX_EPOCH + Duration::from_micros(time.min(LAST_DATE).0)
+}
+
+pub fn time(time: Time) -> Option<Timestamp> {
+    Some(system_time(time).into())
+}
+
+pub fn etag(etag: String) -> Option<ETag> {
+    Some(ETag::Strong(etag))
+}
+
+pub fn id(id: Option<VersionId>) -> Option<String> {
+    id.map(|id| id.to_string())
+}
+
+pub fn owner(user: PublicKey) -> Option<Owner> {
+    Some(Owner { id: Some(user.to_string()), display_name: None })
+}
+
+pub fn standard<Class: From<String>>() -> Option<Class> {
+    Some("STANDARD".to_owned().into())
+}

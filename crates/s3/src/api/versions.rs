@@ -1,0 +1,161 @@
+//! Listing every version of every object.
+
+use keel_client::{Pick, Recency};
+use keel_proof::{Key, Listed, Version};
+use s3s::dto::{
+    CommonPrefix, DeleteMarkerEntry, ListObjectVersionsInput, ListObjectVersionsOutput, ObjectVersion,
+};
+use s3s::{S3Request, S3Response};
+
+use super::Reply;
+use super::show::{self, Names};
+use crate::bucket::{Account, Bucket, Listing, Object, VersionId};
+use crate::failure::{Result, fail};
+
+struct Page {
+    names: Names,
+    room: usize,
+    versions: Vec<ObjectVersion>,
+    markers: Vec<DeleteMarkerEntry>,
+    folders: Vec<CommonPrefix>,
+    last: Option<(String, Option<VersionId>)>,
+    is_truncated: bool,
+}
+
+pub async fn list_object_versions(
+    account: &Account,
+    request: S3Request<ListObjectVersionsInput>,
+) -> Reply<ListObjectVersionsOutput> {
+    let input = request.input;
+    let (names, size) = (Names::new(input.encoding_type.as_ref())?, show::page_size(input.max_keys)?);
+    let (prefix, after) =
+        (input.prefix.as_deref().unwrap_or_default(), input.key_marker.as_deref().unwrap_or_default());
+    let delimiter = input.delimiter.as_deref().filter(|delimiter| !delimiter.is_empty());
+    let bucket = account.bucket(&input.bucket).await?;
+    let mut page = Page::new(names, size);
+
+    if let Some(id) = input.version_id_marker.as_deref().filter(|id| !id.is_empty()) {
+        if after.is_empty() {
+            fail!(InvalidArgument, "a version id marker needs a key marker");
+        }
+        let (key, id) = (bucket.key(after)?, id.parse()?);
+        let latest = bucket.user.stat(&key, Pick::Latest, bucket.recency).await?.value;
+        if let Some(latest) = latest.filter(|_| after.starts_with(prefix)) {
+            page.add_file(bucket, &key, latest, Some(id)).await?;
+        }
+    }
+    let mut listing = Listing::new(bucket, bucket.key(prefix)?, after);
+    (listing.delimiter, listing.deleted) = (delimiter, true);
+    while !page.is_truncated {
+        match listing.next().await? {
+            Some(Listed::File { path, version }) => {
+                page.add_file(bucket, &bucket.key(&path)?, version, None).await?
+            }
+            Some(Listed::Folder { path }) => page.add_folder(bucket, &path).await?,
+            None => break,
+        }
+    }
+
+    let next = page.last.filter(|_| page.is_truncated);
+    Ok(S3Response::new(ListObjectVersionsOutput {
+        prefix: Some(names.of(prefix)),
+        delimiter: names.of_some(delimiter),
+        key_marker: Some(names.of(after)),
+        max_keys: Some(size as i32),
+        is_truncated: Some(next.is_some()),
+        next_key_marker: next.as_ref().map(|(path, _)| names.of(path)),
+        next_version_id_marker: show::id(next.and_then(|(_, id)| id)),
+        versions: Some(page.versions),
+        delete_markers: Some(page.markers),
+        common_prefixes: Some(page.folders),
+        name: Some(input.bucket),
+        version_id_marker: Some(input.version_id_marker.unwrap_or_default()),
+        encoding_type: input.encoding_type,
+        ..Default::default()
+    }))
+}
+
+impl Page {
+    fn new(names: Names, room: usize) -> Self {
+        let (versions, markers, folders) = Default::default();
+        Self { names, room, versions, markers, folders, last: None, is_truncated: false }
+    }
+
+    /// Adds the file's versions that are older than `after`.
+    async fn add_file(
+        &mut self,
+        bucket: Bucket<'_>,
+        key: &Key,
+        latest: Version,
+        after: Option<VersionId>,
+    ) -> Result<()> {
+        let timeline = bucket.timeline_until(latest.time).await?;
+        let mut stack = bucket.stack(key, latest.clone(), &timeline);
+        let (mut is_latest, mut below) = (true, None);
+        if let Some(after) = after {
+            if stack.find(after).await?.is_some() {
+                is_latest = false;
+            } else {
+                // It has been deleted since, as it is by a tool that empties a bucket page by page.
+                (stack, below) =
+                    (bucket.stack(key, latest, &timeline), Some(after).filter(|id| *id != VersionId::Null));
+            }
+        }
+        while let Some(object) = stack.next().await? {
+            if below.is_none_or(|below| object.id < below) {
+                if !self.take_room(&key.path, Some(object.id)) {
+                    break;
+                }
+                self.add(&key.path, object, is_latest);
+            }
+            is_latest = false;
+        }
+        Ok(())
+    }
+
+    /// A folder whose files have no versions left to show is not shown either.
+    async fn add_folder(&mut self, mut bucket: Bucket<'_>, path: &str) -> Result<()> {
+        bucket.recency = Recency::NEVER_BACKWARD;
+        let mut files = Listing::new(bucket, bucket.key(path)?, "");
+        (files.deleted, files.wanted) = (true, 1);
+        while let Some(Listed::File { version, .. }) = files.next().await? {
+            let timeline = bucket.timeline_until(version.time).await?;
+            if Object::of(version, &timeline).is_some() {
+                if self.take_room(path, None) {
+                    self.folders.push(self.names.folder(path));
+                }
+                break;
+            }
+            files.wanted = u32::MAX;
+        }
+        Ok(())
+    }
+
+    fn take_room(&mut self, path: &str, id: Option<VersionId>) -> bool {
+        self.is_truncated = self.room == 0;
+        if !self.is_truncated {
+            (self.room, self.last) = (self.room - 1, Some((path.to_owned(), id)));
+        }
+        !self.is_truncated
+    }
+
+    fn add(&mut self, path: &str, object: Object, is_latest: bool) {
+        let (key, version_id, is_latest) =
+            (Some(self.names.of(path)), show::id(Some(object.id)), Some(is_latest));
+        let (last_modified, owner) = (show::time(object.time), show::owner(object.author));
+        match object.content {
+            None => self.markers.push(DeleteMarkerEntry { key, version_id, is_latest, last_modified, owner }),
+            Some(content) => self.versions.push(ObjectVersion {
+                key,
+                version_id,
+                is_latest,
+                last_modified,
+                owner,
+                size: Some(content.size as i64),
+                e_tag: show::etag(object.labels.etag(content)),
+                storage_class: show::standard(),
+                ..Default::default()
+            }),
+        }
+    }
+}

@@ -1,0 +1,219 @@
+//! Writing an object, if its conditions hold, and once however often the SDK sends it.
+//!
+//! - The ring decides every condition. An ETag is resolved to the latest version, and the update is
+//!   conditioned on that version's number.
+//! - A write is labelled with a token made from the SDK's id for the call. A retry looks for that token in
+//!   the file's history, so it finds its success even through another gateway.
+//! - Nothing is answered without a certified outcome.
+
+use std::time::Duration;
+
+use http::HeaderMap;
+use keel_client::{Error, Pick, Prepared, Recency, Staged};
+use keel_proof::{Condition, Hash, Key, Op, Outcome, Time, Version, VersionNumber};
+use s3s::s3_error;
+
+use super::{Bucket, Conditions, Labels, VersionId, Versioning};
+use crate::failure::{Failure, Result, fail};
+
+/// How often other writers may slip in between a read and the update that rests on it.
+pub(super) const ROUNDS: usize = 16;
+
+const TOKEN: &str = "s3.token";
+
+/// How far back a retry looks. SDKs give up much sooner.
+const RETRIES_END: Duration = Duration::from_secs(3600);
+
+#[derive(Clone)]
+pub enum Change {
+    Save(Staged),
+    /// With `again`, it makes a version even where there is nothing to delete.
+    Delete {
+        again: bool,
+    },
+}
+
+/// One of the times that a call is sent.
+#[derive(Clone, Copy, Default)]
+pub struct Attempt {
+    /// The same each time, if the SDK gives us the means.
+    token: Option<Hash>,
+    is_first: bool,
+}
+
+pub struct Written {
+    /// `None` in a bucket that has never been versioned.
+    pub id: Option<VersionId>,
+    pub time: Time,
+}
+
+impl Attempt {
+    /// `what` tells the write from any other that a careless SDK gives the same id.
+    pub fn of(headers: &HeaderMap, what: &str) -> Self {
+        let text = |name| headers.get(name).and_then(|value| value.to_str().ok());
+        let is_first =
+            text("amz-sdk-request").is_some_and(|it| it.split(';').any(|it| it.trim() == "attempt=1"));
+        Self {
+            token: text("amz-sdk-invocation-id").map(|id| Hash::of("keel/s3/call/1", &(id, what))),
+            is_first,
+        }
+    }
+
+    /// For a call that has an id of its own.
+    pub fn named(name: &str) -> Self {
+        Self { token: Some(Hash::of("keel/s3/named/1", name)), is_first: false }
+    }
+
+    /// Whether it may be one, and can be known for one.
+    pub fn is_retry(self) -> bool {
+        self.token.is_some() && !self.is_first
+    }
+}
+
+pub(super) fn contended() -> Failure {
+    s3_error!(ConditionalRequestConflict, "other writers kept changing the object; try again").into()
+}
+
+impl Bucket<'_> {
+    pub async fn write(
+        &self,
+        key: &Key,
+        change: Change,
+        mut labels: Labels,
+        conditions: &Conditions,
+        attempt: Attempt,
+    ) -> Result<Written> {
+        if let Some(token) = attempt.token {
+            labels.set(TOKEN, label(token));
+        }
+        // Side by side, so that the reply's version id costs no time.
+        let (made, timeline) = tokio::join!(
+            self.commit(key, &change, &labels, conditions, attempt),
+            self.timeline(Recency::Fresh)
+        );
+        let mut made = made?;
+        // The write stands, so a failed read is tried again where it needs no quorum.
+        let timeline = match timeline {
+            Ok(timeline) => timeline,
+            Err(_) => self.timeline(Recency::NEVER_BACKWARD).await?,
+        };
+        if made.is_none() && timeline.now() != Versioning::Never {
+            made = self.commit(key, &Change::Delete { again: true }, &labels, conditions, attempt).await?;
+        }
+        let (number, time) = made.unwrap_or_default();
+        let id = (timeline.now() != Versioning::Never).then(|| VersionId::made(number, timeline.at(time)));
+        Ok(Written { id, time })
+    }
+
+    /// The write that an earlier attempt made, if one did.
+    pub async fn written(&self, key: &Key, attempt: Attempt) -> Result<Option<(Written, Version)>> {
+        let latest = self.user.stat(key, Pick::Latest, Recency::Fresh).await?.value;
+        let Some(version) = self.made_by(key, latest, attempt).await? else { return Ok(None) };
+        let state = self.timeline_until(version.time).await?.at(version.time);
+        let id = (state != Versioning::Never).then(|| VersionId::made(version.number, state));
+        Ok(Some((Written { id, time: version.time }, version)))
+    }
+
+    /// `None` if there was nothing to delete.
+    async fn commit(
+        &self,
+        key: &Key,
+        change: &Change,
+        labels: &Labels,
+        conditions: &Conditions,
+        attempt: Attempt,
+    ) -> Result<Option<(VersionNumber, Time)>> {
+        let is_retry = attempt.is_retry();
+        let call = attempt.token.map(|token| Hash::of("keel/s3/doubt/1", &(token, key)));
+        if let Some(earlier) = call.and_then(|call| self.account.in_doubt.get(&call)) {
+            // Until it has an outcome, it could still apply after this one.
+            match self.user.submit(&earlier).await {
+                Ok(_) | Err(Error::Expired) => {}
+                Err(error) => return Err(error.into()),
+            }
+        }
+        let mut guess = if is_retry { None } else { self.guess(key, conditions).await? };
+        for _ in 0..ROUNDS {
+            let condition = match guess.take() {
+                Some(condition) => condition,
+                None => {
+                    let latest = self.user.stat(key, Pick::Latest, Recency::Fresh).await?.value;
+                    if is_retry && let Some(made) = self.made_by(key, latest.clone(), attempt).await? {
+                        return Ok(Some((made.number, made.time)));
+                    }
+                    conditions.admit(latest.as_ref())?;
+                    if conditions.is_none() { Condition::Always } else { following(latest.as_ref()) }
+                }
+            };
+            match self.submit(self.sign(key, change, condition, labels)?, call).await? {
+                (Outcome::Saved(number), time) => return Ok(Some((number, time))),
+                (Outcome::Absent(_), _) => return Ok(None),
+                (Outcome::Refused(refusal), _) => return Err(Error::Refused(refusal).into()),
+                (Outcome::Conflict { .. }, _) if condition == Condition::Absent => {
+                    fail!(PreconditionFailed, "the object exists already");
+                }
+                (Outcome::Conflict { .. }, _) => {}
+            }
+        }
+        Err(contended())
+    }
+
+    /// A condition for the ring that implies these, found without the wait of a fresh read.
+    async fn guess(&self, key: &Key, conditions: &Conditions) -> Result<Option<Condition>> {
+        if conditions.is_none() {
+            return Ok(Some(Condition::Always));
+        }
+        if conditions.is_absence() {
+            return Ok(Some(Condition::Absent));
+        }
+        // A denial that is not fresh may be from before the project was shared.
+        let Ok(latest) = self.user.stat(key, Pick::Latest, Recency::NEVER_BACKWARD).await else {
+            return Ok(None);
+        };
+        Ok(conditions.admit(latest.as_ref()).ok().map(|()| following(latest.as_ref())))
+    }
+
+    pub(super) fn sign(
+        &self,
+        key: &Key,
+        change: &Change,
+        condition: Condition,
+        labels: &Labels,
+    ) -> Result<Prepared> {
+        let metadata = labels.0.clone();
+        Ok(match change.clone() {
+            Change::Save(staged) => self.user.prepare_staged(key, staged, condition, metadata),
+            Change::Delete { again } => {
+                self.user.prepare(key.clone(), Op::Mark { condition, metadata, again })
+            }
+        }?)
+    }
+
+    /// If this fails, or the client hangs up meanwhile, the update stays in doubt for its retry to settle.
+    async fn submit(&self, update: Prepared, call: Option<Hash>) -> Result<(Outcome, Time)> {
+        call.inspect(|call| self.account.in_doubt.insert(*call, update.clone()));
+        let outcome = self.user.submit(&update).await?;
+        call.inspect(|call| drop(self.account.in_doubt.remove(call)));
+        Ok((outcome.value, outcome.certificate.head.time))
+    }
+
+    async fn made_by(&self, key: &Key, latest: Option<Version>, attempt: Attempt) -> Result<Option<Version>> {
+        let (Some(latest), Some(token)) = (latest, attempt.token.map(label)) else { return Ok(None) };
+        let (mut history, oldest) = (self.history(key, latest), keel_net::now() - RETRIES_END);
+        while let Some(version) = history.next().await?.filter(|version| version.time >= oldest) {
+            let is_labelled = version.metadata.get(TOKEN).is_some_and(|label| **label == *token.as_bytes());
+            if is_labelled && version.author == self.user.key() {
+                return Ok(Some(version));
+            }
+        }
+        Ok(None)
+    }
+}
+
+fn following(latest: Option<&Version>) -> Condition {
+    Condition::Version(latest.map_or(VersionNumber(0), |latest| latest.number))
+}
+
+fn label(token: Hash) -> String {
+    hex::encode(&token.0[..16])
+}

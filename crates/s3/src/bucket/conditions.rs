@@ -1,0 +1,99 @@
+//! HTTP's preconditions, in the order of RFC 9110.
+
+use std::time::{Duration, UNIX_EPOCH};
+
+use http::HeaderMap;
+use keel_proof::{Time, Version};
+
+use super::Labels;
+use crate::failure::{Result, fail};
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Conditions {
+    /// Each of these two is `*`, or a list of ETags.
+    matching: Option<String>,
+    none_matching: Option<String>,
+    /// In seconds, as dates are.
+    modified_since: Option<u64>,
+    unmodified_since: Option<u64>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Verdict {
+    Holds,
+    NotModified,
+    Fails,
+}
+
+impl Conditions {
+    /// From the headers whose names are `prefix` and then `if-`.
+    pub fn of(headers: &HeaderMap, prefix: &str) -> Result<Self> {
+        let text = |name| {
+            let values = headers.get_all(format!("{prefix}if-{name}")).into_iter();
+            values
+                .map(|value| String::from_utf8_lossy(value.as_bytes()).into_owned())
+                .reduce(|a, b| a + "," + &b)
+        };
+        let date = |name| match text(name).map(|date| httpdate::parse_http_date(&date)) {
+            Some(Ok(date)) => Ok(Some(date.duration_since(UNIX_EPOCH).unwrap_or_default().as_secs())),
+            Some(Err(_)) => fail!(InvalidArgument, "{prefix}if-{name} is not a date"),
+            None => Result::<_>::Ok(None),
+        };
+        Ok(Self {
+            matching: text("match"),
+            none_matching: text("none-match"),
+            modified_since: date("modified-since")?,
+            unmodified_since: date("unmodified-since")?,
+        })
+    }
+
+    pub fn matching(etag: Option<String>) -> Self {
+        Self { matching: etag, ..Self::default() }
+    }
+
+    pub fn is_none(&self) -> bool {
+        *self == Self::default()
+    }
+
+    /// Whether they say only that there must be no such object.
+    pub(super) fn is_absence(&self) -> bool {
+        self.matching.is_none() && self.none_matching.as_deref() == Some("*")
+    }
+
+    pub fn judge(&self, etag: &str, modified: Time) -> Verdict {
+        let modified = Duration::from_micros(modified.0).as_secs();
+        let is_same = match &self.matching {
+            Some(list) => names(list, etag, ""),
+            None => self.unmodified_since.is_none_or(|since| modified <= since),
+        };
+        let is_new = match &self.none_matching {
+            Some(list) => !names(list, etag, "W/"),
+            None => self.modified_since.is_none_or(|since| modified > since),
+        };
+        match (is_same, is_new) {
+            (false, _) => Verdict::Fails,
+            (true, false) => Verdict::NotModified,
+            (true, true) => Verdict::Holds,
+        }
+    }
+
+    /// Whether a write may follow this version.
+    pub(super) fn admit(&self, latest: Option<&Version>) -> Result<()> {
+        match latest {
+            Some(Version { content: Some(content), metadata, time, .. }) => {
+                if self.judge(&Labels(metadata.clone()).etag(*content), *time) != Verdict::Holds {
+                    fail!(PreconditionFailed, "the object is not as the condition requires");
+                }
+            }
+            _ if self.matching.is_some() => fail!(NoSuchKey, "there is no such object"),
+            _ => {}
+        }
+        Ok(())
+    }
+}
+
+/// Tools often leave out the quotes.
+fn names(list: &str, etag: &str, ignored: &str) -> bool {
+    let mut tags = list.split(',').map(|tag| tag.trim()).map(|tag| tag.strip_prefix(ignored).unwrap_or(tag));
+    tags.any(|tag| tag == "*" || tag.trim_matches('"') == etag)
+}

@@ -1,0 +1,129 @@
+//! What S3 knows about an object, as the metadata of a Keel version.
+//!
+//! An object's own headers are kept under their names, and the gateway's notes under `s3.`. Any writer of
+//! the project may have put anything there, so a label that makes no sense counts as absent.
+
+use http::header::CONTENT_ENCODING;
+use http::{HeaderMap, HeaderName, HeaderValue};
+use keel_proof::Metadata;
+use keel_proof::content::Content;
+
+use crate::checksum::{Algorithm, Checksum};
+use crate::failure::{Result, fail};
+
+const ETAG: &str = "s3.etag";
+const CHECKSUM: &str = "s3.checksum";
+const PARTS: &str = "s3.parts";
+
+const USERS: &str = "x-amz-meta-";
+pub const STANDARD_HEADERS: [&str; 6] = [
+    "cache-control",
+    "content-disposition",
+    "content-encoding",
+    "content-language",
+    "content-type",
+    "expires",
+];
+
+/// S3's limit on the names and values of a user's metadata.
+const USERS_BYTES: usize = 2048;
+
+/// What an object's headers may take of a version's 4096 bytes. The rest is for the gateway's notes.
+const HEADERS_BYTES: usize = 3400;
+
+/// How many times the size may change from one part to the next, for parts still to be read by number.
+const RUNS: usize = 16;
+
+#[derive(Clone, Debug, Default)]
+pub struct Labels(pub Metadata);
+
+impl Labels {
+    /// The headers of a request that describe the object it writes.
+    pub fn of_request(headers: &HeaderMap) -> Result<Self> {
+        let mut labels = Self::default();
+        for (name, value) in headers.iter().filter(|(name, _)| describes(name.as_str())) {
+            labels.set(name.as_str(), value.as_bytes());
+        }
+        // aws-chunked describes the request's body, and not the object.
+        if let Some(codings) = labels.text(CONTENT_ENCODING.as_str()).map(str::to_owned) {
+            let kept: Vec<_> = codings.split(',').filter(|coding| coding.trim() != "aws-chunked").collect();
+            labels.0.remove(CONTENT_ENCODING.as_str());
+            if !kept.is_empty() {
+                labels.set(CONTENT_ENCODING.as_str(), kept.join(",").trim());
+            }
+        }
+        let users =
+            labels.0.iter().filter_map(|(name, value)| Some(name.strip_prefix(USERS)?.len() + value.len()));
+        let all = labels.0.iter().map(|(name, value)| 8 + name.len() + value.len());
+        if users.sum::<usize>() > USERS_BYTES || all.sum::<usize>() > HEADERS_BYTES {
+            fail!(MetadataTooLarge, "an object's metadata may have at most {USERS_BYTES} bytes");
+        }
+        Ok(labels)
+    }
+
+    /// Without the gateway's notes.
+    pub fn description(&self) -> Self {
+        let kept = self.0.iter().filter(|(name, _)| !name.starts_with("s3."));
+        Self(kept.map(|(name, value)| (name.clone(), value.clone())).collect())
+    }
+
+    pub fn headers(&self) -> impl Iterator<Item = (HeaderName, HeaderValue)> {
+        self.0
+            .iter()
+            .filter(|(name, _)| describes(name))
+            .filter_map(|(name, value)| Some((name.parse().ok()?, HeaderValue::from_bytes(value).ok()?)))
+    }
+
+    /// A file that was saved without S3 has no MD5. It gets the form of a multipart ETag, from Keel's own
+    /// hash, so that no tool takes it for one.
+    pub fn etag(&self, content: Content) -> String {
+        let is_sound = |etag: &&str| etag.bytes().all(|byte| byte.is_ascii_hexdigit() || byte == b'-');
+        let unlabelled = || format!("{}-1", hex::encode(&content.root.0[..16]));
+        self.text(ETAG).filter(is_sound).map_or_else(unlabelled, str::to_owned)
+    }
+
+    pub fn checksum(&self) -> Option<Checksum> {
+        let (algorithm, value) = self.text(CHECKSUM)?.split_once(':')?;
+        Some(Checksum { algorithm: Algorithm::named(algorithm)?, value: value.to_owned() })
+    }
+
+    pub fn with_digests(mut self, etag: &str, checksum: Option<&Checksum>) -> Self {
+        self.set(ETAG, etag);
+        if let Some(Checksum { algorithm, value }) = checksum {
+            self.set(CHECKSUM, format!("{}:{value}", algorithm.name()));
+        }
+        self
+    }
+
+    pub fn is_multipart(&self) -> bool {
+        self.0.contains_key(PARTS)
+    }
+
+    /// The sizes of the parts that it was uploaded in, unless they were too uneven to note.
+    pub fn part_sizes(&self) -> Option<Vec<u64>> {
+        let mut sizes = Vec::new();
+        for run in self.text(PARTS)?.split(',').take(RUNS) {
+            let (count, size) = run.split_once('x')?;
+            sizes.extend(std::iter::repeat_n(size.parse::<u64>().ok()?, count.parse::<u16>().ok()?.into()));
+        }
+        Some(sizes)
+    }
+
+    pub fn with_part_sizes(mut self, sizes: &[u64]) -> Self {
+        let runs: Vec<_> = sizes.chunk_by(u64::eq).map(|run| format!("{}x{}", run.len(), run[0])).collect();
+        self.set(PARTS, if runs.len() <= RUNS { runs.join(",") } else { String::new() });
+        self
+    }
+
+    pub(super) fn text(&self, name: &str) -> Option<&str> {
+        str::from_utf8(self.0.get(name)?).ok()
+    }
+
+    pub(super) fn set(&mut self, name: &str, value: impl AsRef<[u8]>) {
+        self.0.insert(name.to_owned(), value.as_ref().to_vec().into());
+    }
+}
+
+fn describes(header: &str) -> bool {
+    header.starts_with(USERS) || STANDARD_HEADERS.contains(&header)
+}

@@ -1,0 +1,49 @@
+//! Walking a listing one name at a time, across Keel's pages.
+
+use std::collections::VecDeque;
+
+use keel_client::{Page, Recency};
+use keel_proof::{Key, Listed};
+
+use super::Bucket;
+use crate::failure::Result;
+
+pub struct Listing<'a> {
+    bucket: Bucket<'a>,
+    prefix: Key,
+    pub delimiter: Option<&'a str>,
+    /// Whether files that are deleted count too.
+    pub deleted: bool,
+    /// How many names the caller expects to take.
+    pub wanted: u32,
+    /// Only names above this one count. A folder that holds it is not above it.
+    after: &'a str,
+    page: VecDeque<Listed>,
+    from: Option<String>,
+}
+
+impl<'a> Listing<'a> {
+    pub fn new(bucket: Bucket<'a>, prefix: Key, after: &'a str) -> Self {
+        let (page, from) = (VecDeque::new(), Some(after.to_owned()));
+        Self { bucket, prefix, delimiter: None, deleted: false, wanted: u32::MAX, after, page, from }
+    }
+
+    pub async fn next(&mut self) -> Result<Option<Listed>> {
+        while self.page.is_empty() {
+            let Some(from) = self.from.take() else { return Ok(None) };
+            // One more, since the first may be `after` itself.
+            let (Bucket { user, recency, .. }, limit) = (self.bucket, self.wanted.saturating_add(1));
+            let Page { items, next } = if self.deleted {
+                user.list_with_deleted(&self.prefix, &from, self.delimiter, limit, recency).await?.value
+            } else {
+                user.list(&self.prefix, &from, self.delimiter, limit, recency).await?.value
+            };
+            let is_above =
+                |(Listed::File { path, .. } | Listed::Folder { path }): &Listed| path.as_str() > self.after;
+            self.page = items.into_iter().filter(is_above).collect();
+            (self.from, self.bucket.recency) = (next, Recency::NEVER_BACKWARD);
+        }
+        self.wanted = self.wanted.saturating_sub(1);
+        Ok(self.page.pop_front())
+    }
+}

@@ -1,0 +1,100 @@
+//! A bucket's three states of versioning, and when it was in each.
+//!
+//! Keel keeps every file's history whatever the state. The state only decides what S3 shows of it, by the
+//! time that the ring stamped on each version. So a write never waits to learn the state, and a file saved
+//! without S3 is treated like any other.
+
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use keel_client::{Pick, Recency, WHOLE};
+use keel_proof::limits::INLINE_BYTES;
+use keel_proof::{Condition, Outcome, Right, Time, VersionNumber, encode};
+
+use super::Bucket;
+use super::commit::{ROUNDS, contended};
+use crate::failure::Result;
+
+const FILE: &str = "versioning";
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Versioning {
+    Never,
+    Enabled,
+    Suspended,
+}
+
+#[derive(Debug)]
+pub struct Timeline {
+    /// Oldest first.
+    changes: Vec<(Time, Versioning)>,
+    number: VersionNumber,
+    /// The time of the head that it was read at.
+    known_until: Time,
+}
+
+/// The hidden file. The latest change took place when the file was saved, which its writer cannot know.
+#[derive(BorshSerialize, BorshDeserialize)]
+struct Record {
+    earlier: Vec<(Time, Versioning)>,
+    latest: Versioning,
+}
+
+impl Timeline {
+    pub fn at(&self, time: Time) -> Versioning {
+        let change = self.changes.iter().rfind(|(changed, _)| *changed <= time);
+        change.map_or(Versioning::Never, |(_, state)| *state)
+    }
+
+    pub fn now(&self) -> Versioning {
+        self.at(Time(u64::MAX))
+    }
+}
+
+impl Bucket<'_> {
+    pub async fn timeline(&self, recency: Recency) -> Result<Arc<Timeline>> {
+        let file =
+            self.user.read(&self.hidden(FILE), Pick::Latest, WHOLE.start..INLINE_BYTES, recency).await?;
+        let mut timeline = Timeline {
+            changes: Vec::new(),
+            number: VersionNumber(0),
+            known_until: file.certificate.head.time,
+        };
+        if let Some(version) = &file.version {
+            timeline.number = version.number;
+            if let Ok(Record { earlier, latest }) = borsh::from_slice(&file.bytes) {
+                timeline.changes = [earlier, vec![(version.time, latest)]].concat();
+            }
+        }
+        let timeline = Arc::new(timeline);
+        self.account.timelines.insert(self.project, Arc::clone(&timeline));
+        Ok(timeline)
+    }
+
+    /// One that is right about a version which this user has seen, and which was stamped at `time`.
+    pub async fn timeline_until(&self, time: Time) -> Result<Arc<Timeline>> {
+        match self.account.timelines.get(&self.project) {
+            Some(timeline) if time < timeline.known_until => Ok(timeline),
+            _ => self.timeline(Recency::NEVER_BACKWARD).await,
+        }
+    }
+
+    pub async fn set_versioning(&self, latest: Versioning) -> Result<()> {
+        self.require(Right::Own).await?;
+        for _ in 0..ROUNDS {
+            let timeline = self.timeline(Recency::Fresh).await?;
+            if timeline.now() == latest {
+                return Ok(());
+            }
+            let record = encode(&Record { earlier: timeline.changes.clone(), latest });
+            let outcome = self
+                .user
+                .save(&self.hidden(FILE), record.into(), Condition::Version(timeline.number))
+                .await?;
+            if !matches!(outcome.value, Outcome::Conflict { .. }) {
+                return Ok(outcome.saved().map(drop)?);
+            }
+        }
+        Err(contended())
+    }
+}

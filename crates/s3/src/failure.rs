@@ -1,0 +1,53 @@
+//! Keel's errors, as S3's.
+
+use keel_client::{Class, Error};
+use keel_proof::Refusal;
+use s3s::{S3Error, S3ErrorCode};
+
+pub type Result<T, E = Failure> = std::result::Result<T, E>;
+
+/// The error that a request is answered with.
+#[derive(Debug)]
+pub struct Failure(pub S3Error);
+
+/// Returns one of S3's error codes, with a message.
+macro_rules! fail {
+    ($($error:tt)+) => {
+        return Err(s3s::s3_error!($($error)+).into())
+    };
+}
+pub(crate) use fail;
+
+impl Failure {
+    /// A code that s3s has no name for.
+    pub fn custom(code: &'static str, status: http::StatusCode, message: String) -> Self {
+        let mut error = S3Error::with_message(S3ErrorCode::Custom(code.into()), message);
+        error.set_status_code(status);
+        Self(error)
+    }
+}
+
+impl From<S3Error> for Failure {
+    fn from(error: S3Error) -> Self {
+        Self(error)
+    }
+}
+
+impl From<Error> for Failure {
+    /// SDKs try again after a 503, which is right for an outage and for an outcome that is not known.
+    fn from(error: Error) -> Self {
+        let code = match (&error, error.class()) {
+            (Error::Refused(Refusal::Quota), _) => {
+                return Self::custom("QuotaExceeded", http::StatusCode::FORBIDDEN, error.to_string());
+            }
+            (Error::NameTaken(_), _) => S3ErrorCode::BucketAlreadyExists,
+            (_, Class::Usage) => S3ErrorCode::InvalidArgument,
+            (_, Class::NotFound) => S3ErrorCode::NoSuchBucket,
+            (_, Class::Conflict) => S3ErrorCode::OperationAborted,
+            (_, Class::Denied) => S3ErrorCode::AccessDenied,
+            (_, Class::Unavailable | Class::Unverified) => S3ErrorCode::ServiceUnavailable,
+            (_, Class::Local) => S3ErrorCode::InternalError,
+        };
+        Self(S3Error::with_message(code, error.to_string()))
+    }
+}

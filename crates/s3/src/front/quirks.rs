@@ -1,0 +1,47 @@
+//! Where tools count on S3 doing something that s3s and hyper do not.
+
+use http::header::{CONNECTION, CONTENT_LENGTH, CONTENT_RANGE, EXPECT, IF_MATCH, IF_NONE_MATCH};
+use http::{HeaderMap, HeaderValue, StatusCode};
+use s3s::HttpResponse;
+
+/// What must be remembered of a request to mend its response.
+pub(super) struct Quirks {
+    expects_continue: bool,
+    is_empty: bool,
+    only_if_none_match: bool,
+}
+
+impl Quirks {
+    pub fn of(request: &HeaderMap) -> Self {
+        let is_about_a_source = request.keys().any(|name| name.as_str().starts_with("x-amz-copy-source-if-"));
+        Self {
+            expects_continue: request.contains_key(EXPECT),
+            is_empty: request.get(CONTENT_LENGTH).is_some_and(|length| length == "0"),
+            only_if_none_match: request.contains_key(IF_NONE_MATCH)
+                && !request.contains_key(IF_MATCH)
+                && !is_about_a_source,
+        }
+    }
+
+    pub fn mend(&self, response: &mut HttpResponse) {
+        let status = response.status();
+        // hyper sends no "100 Continue" for a body that is empty or unread. The aws command then misreads
+        // the next response on that connection, and hangs.
+        if self.expects_continue && (self.is_empty || !status.is_success()) {
+            response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
+        }
+        // s3s does this for GET, and not for HEAD.
+        if status == StatusCode::OK && response.headers().contains_key(CONTENT_RANGE) {
+            *response.status_mut() = StatusCode::PARTIAL_CONTENT;
+        }
+        // This is how s3fs knows to raise FileExistsError.
+        if status == StatusCode::PRECONDITION_FAILED
+            && self.only_if_none_match
+            && let Some(xml) = response.body().bytes()
+        {
+            let xml = String::from_utf8_lossy(&xml);
+            *response.body_mut() =
+                xml.replace("</Error>", "<Condition>If-None-Match</Condition></Error>").into();
+        }
+    }
+}

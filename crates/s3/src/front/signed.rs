@@ -1,0 +1,56 @@
+//! What a signature must cover, checked before s3s checks the signature itself.
+//!
+//! s3s 0.14 obeys `x-amz-` headers that were not signed. The holder of a presigned PUT could add
+//! `x-amz-copy-source`, and have any object copied to where they can read it. So every such header must be
+//! signed, and only Signature Version 4 gets through: no forms, and no Version 2.
+
+use http::header::{AUTHORIZATION, CONTENT_TYPE};
+use http::{HeaderMap, Method, Uri};
+use s3s::S3Result;
+
+use crate::failure::fail;
+
+const OLD_SIGNATURE: &str =
+    "use Signature Version 4 (AWS4-HMAC-SHA256); in boto3, name a region other than us-east-1";
+
+/// The signature covers this header's value whether or not it is listed, or else it only adds a check.
+const PAYLOAD_HASH: &str = "x-amz-content-sha256";
+
+pub(super) fn check(method: &Method, uri: &Uri, headers: &HeaderMap) -> S3Result<()> {
+    let is_form = |kind: &[u8]| kind.trim_ascii().to_ascii_lowercase().starts_with(b"multipart/form-data");
+    if method == Method::POST && headers.get_all(CONTENT_TYPE).iter().any(|kind| is_form(kind.as_bytes())) {
+        fail!(NotImplemented, "uploads from a form are not supported; presign a PUT instead");
+    }
+    let lists = signed_headers(uri, headers)?;
+    if lists.is_empty() {
+        fail!(AccessDenied, "the request is not signed");
+    }
+    // However many lists a request has, and whichever s3s believes, the header is in it.
+    let is_signed = |name| lists.iter().all(|list| list.split(';').any(|signed| signed == name));
+    let mut names = headers.keys().map(|name| name.as_str());
+    match names.find(|name| name.starts_with("x-amz-") && *name != PAYLOAD_HASH && !is_signed(*name)) {
+        Some(name) => fail!(AccessDenied, "the header {name} is not signed"),
+        None => Ok(()),
+    }
+}
+
+fn signed_headers(uri: &Uri, headers: &HeaderMap) -> S3Result<Vec<String>> {
+    let mut lists = Vec::new();
+    for (name, value) in form_urlencoded::parse(uri.query().unwrap_or_default().as_bytes()) {
+        match &*name {
+            "Signature" => fail!(InvalidRequest, "{OLD_SIGNATURE}"),
+            "X-Amz-SignedHeaders" => lists.push(value.into_owned()),
+            _ => {}
+        }
+    }
+    for authorization in headers.get_all(AUTHORIZATION) {
+        let Some(fields) =
+            authorization.to_str().ok().and_then(|text| text.strip_prefix("AWS4-HMAC-SHA256 "))
+        else {
+            fail!(InvalidRequest, "{OLD_SIGNATURE}");
+        };
+        let listed = fields.split("SignedHeaders=").skip(1).filter_map(|rest| rest.split(',').next());
+        lists.extend(listed.map(str::to_owned));
+    }
+    Ok(lists)
+}

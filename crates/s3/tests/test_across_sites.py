@@ -1,0 +1,61 @@
+"""The lab's cluster, with its delays between sites, and with liars."""
+
+import re
+import subprocess
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
+from botocore.exceptions import ClientError
+
+import tools
+from harness import Bucket, Cluster, User, gateway
+
+LAB = ["keel-lab", "up", "--site", "tokyo"]
+
+
+def race(writers, key, **condition):
+    """The bodies of those whose write succeeded."""
+    start = threading.Barrier(len(writers))
+
+    def write(number):
+        body = f"{number} {condition}".encode()
+        start.wait()
+        try:
+            writers[number].put(key, body, **condition)
+            return body
+        except ClientError as error:
+            assert error.response["Error"]["Code"] == "PreconditionFailed"
+
+    with ThreadPoolExecutor(len(writers)) as pool:
+        return [body for body in pool.map(write, range(len(writers))) if body]
+
+
+def test_of_writers_at_two_sites_exactly_one_wins():
+    lab = Cluster(*LAB)
+    try:
+        user = User(lab.environment)
+        # The project's home is at neither site, so both have a chance.
+        user.run("keel", "project", "create", "race", "--home", "boston")
+        with gateway(user, "--site", "hamburg") as (afar,):
+            writers = [Bucket(site.boto(), "race") for site in [user, afar]] * 2
+            for key in "abc":
+                condition = dict(IfNoneMatch="*")
+                for _ in range(2):
+                    (winner,) = race(writers, key, **condition)
+                    assert writers[0].get(key) == writers[1].get(key) == winner
+                    condition = dict(IfMatch=writers[0].head_object(Key=key)["ETag"])
+    finally:
+        lab.stop()
+
+
+def test_tools_get_the_right_bytes_when_every_secondary_lies(tmp_path):
+    fault = 'fault=[{at_s=0,do="lie",target={role="secondary",count=16}}]'
+    lab = Cluster(*LAB, "--set", "cluster.secondaries_per_site=2", "--set", fault, stderr=subprocess.PIPE)
+    try:
+        user = User(lab.environment)
+        with ThreadPoolExecutor(len(tools.ALL)) as pool:
+            list(pool.map(lambda work: work(user, f"demo/{work.__name__}", tmp_path / work.__name__), tools.ALL))
+    finally:
+        said = lab.stop()
+    liars, lies = re.search(r"lie by (.*) acted (\d+) times", said).groups()
+    assert len(liars.split(", ")) == 16 and int(lies) > 0

@@ -1,0 +1,101 @@
+"""Versioning, against a model of S3's rules."""
+
+import random
+
+import pytest
+
+from harness import MIB, noise, refused
+
+
+def versions(bucket, size=1000, **more):
+    """Each key's (id, is a marker, is the latest), newest first but with markers apart, as boto3 has them."""
+    pages = bucket.pages("list_object_versions", size, **more)
+    return [
+        (it["Key"], it["VersionId"], kind == "DeleteMarkers", it["IsLatest"])
+        for kind in ["Versions", "DeleteMarkers"]
+        for page in pages
+        for it in page.get(kind, [])
+    ]
+
+
+def test_the_three_states(bucket):
+    assert "Status" not in bucket.get_bucket_versioning()
+    bucket.put("a", b"overwritten")
+    bucket.put("a", b"unversioned")
+    assert versions(bucket) == [("a", "null", False, True)]
+
+    bucket.versioning("Enabled")
+    assert bucket.get_bucket_versioning()["Status"] == "Enabled"
+    kept = bucket.put("a", b"versioned")["VersionId"]
+    assert bucket.get("a", VersionId="null") == b"unversioned"
+    marker = bucket.delete_object(Key="a")
+    assert marker["DeleteMarker"]
+    with refused("NoSuchKey") as caught:
+        bucket.get("a")
+    assert caught.value.response["ResponseMetadata"]["HTTPHeaders"]["x-amz-delete-marker"] == "true"
+    with refused("MethodNotAllowed"):
+        bucket.get("a", VersionId=marker["VersionId"])
+    with refused("NoSuchVersion"):
+        bucket.get("a", VersionId="99")
+    with refused("InvalidArgument"):
+        bucket.get("a", VersionId="nonsense")
+
+    bucket.versioning("Suspended")
+    bucket.put("a", b"suspended")
+    assert versions(bucket) == [("a", "null", False, True), ("a", kept, False, False), ("a", marker["VersionId"], True, False)]
+    bucket.copy_object(Key="a", CopySource={"Bucket": bucket.name, "Key": "a", "VersionId": kept})
+    assert bucket.get("a") == b"versioned"
+
+
+def test_deleting_the_newest_version_uncovers_the_one_before_as_it_was(user, bucket):
+    bucket.versioning("Enabled")
+    bucket.put("a", noise(2 * MIB), Metadata={"run": "1"})
+    before = bucket.head_object(Key="a")
+    bucket.delete_object(Key="a", VersionId=bucket.put("a", b"mistake")["VersionId"])
+    assert bucket.head_object(Key="a") | {"ResponseMetadata": 0} == before | {"ResponseMetadata": 0}
+    assert user.run("keel", "cat", f"keel://{bucket.name}/a") == noise(2 * MIB)
+
+
+def test_a_bucket_can_be_emptied_page_by_page(bucket):
+    bucket.versioning("Enabled")
+    for key in ["a", "a", "a", "a", "a", "d/b", "d/b"]:
+        bucket.put(key)
+    bucket.delete_object(Key="d/b")
+    assert bucket.list_object_versions(Delimiter="/")["CommonPrefixes"] == [{"Prefix": "d/"}]
+    for page in bucket.client.get_paginator("list_object_versions").paginate(Bucket=bucket.name, MaxKeys=2):
+        listed = page.get("Versions", []) + page.get("DeleteMarkers", [])
+        doomed = [{"Key": it["Key"], "VersionId": it["VersionId"]} for it in listed]
+        assert "Errors" not in bucket.delete_objects(Delete={"Objects": doomed})
+    assert versions(bucket) == []
+    assert "CommonPrefixes" not in bucket.list_object_versions(Delimiter="/")
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_any_sequence_matches_the_model(bucket, seed):
+    dice, state = random.Random(seed), None
+    stacks = {"a": [], "b": []}  # (id, body or None for a marker), newest first
+
+    def push(key, id, body):
+        assert (id not in [None, "null"]) == (state == "Enabled")
+        id = id or "null"
+        stacks[key] = [(id, body)] * (body is not None or state is not None) + [it for it in stacks[key] if it[0] != id]
+
+    for step in range(60):
+        key, roll = dice.choice("ab"), dice.random()
+        if roll < 0.12 and step > 6:
+            state = "Suspended" if state == "Enabled" else "Enabled"
+            bucket.versioning(state)
+        elif roll < 0.5:
+            push(key, bucket.put(key, b"%d" % step).get("VersionId"), b"%d" % step)
+        elif roll < 0.7:
+            push(key, bucket.delete_object(Key=key).get("VersionId"), None)
+        elif stacks[key]:
+            id, body = stacks[key].pop(dice.randrange(len(stacks[key])))
+            assert bucket.delete_object(Key=key, VersionId=id).get("DeleteMarker", False) == (body is None)
+
+        expected = [(key, id, body is None, at == 0) for key in stacks for at, (id, body) in enumerate(stacks[key])]
+        assert versions(bucket, dice.choice([2, 1000])) == sorted(expected, key=lambda it: it[2])
+        current = {key: stack[0][1] for key, stack in stacks.items() if stack and stack[0][1] is not None}
+        assert {key: bucket.get(key) for key in bucket.keys()} == current
+    for key, stack in stacks.items():
+        assert all(bucket.get(key, VersionId=id) == body for id, body in stack if body is not None)
