@@ -14,7 +14,7 @@ use crate::yard::Yard;
 const QUEUED: usize = 64 * 1024;
 const AT_ONCE: usize = 16;
 const TICK: Duration = Duration::from_millis(20);
-const STEPS: usize = 512;
+const STEPS: usize = 64;
 
 /// The upload may still be on its way to us.
 const GRACE: Duration = Duration::from_millis(250);
@@ -22,7 +22,7 @@ const GRACE: Duration = Duration::from_millis(250);
 #[derive(Default)]
 pub struct Fill {
     queued: VecDeque<(RingId, ProjectId, Content)>,
-    gatherings: VecDeque<Gathering>,
+    gatherings: Vec<Gathering>,
     next_tick: Instant,
 }
 
@@ -53,28 +53,27 @@ impl Fill {
             return failed;
         }
         self.next_tick = now + TICK;
-        let (mut shift, mut unfinished) = (Shift::of(STEPS), VecDeque::new());
-        while let Some(mut gathering) = self.gatherings.pop_front().or_else(|| {
-            (unfinished.len() < AT_ONCE && shift.steps > 0).then(|| self.begin(now, yard)).flatten()
-        }) {
-            match gathering.advance(now, &mut shift, yard, out) {
-                Ok(Progress::Complete) | Err(Failure::Malformed(_)) => {}
-                Ok(Progress::Waiting | Progress::OutOfSteps) => unfinished.push_back(gathering),
-                Err(_) => failed.push(gathering.ring),
-            }
+        while self.gatherings.len() < AT_ONCE
+            && let Some((ring, project, content)) = self.queued.pop_front()
+        {
+            // The lease guards against a census that passed this version's place before it was saved.
+            let terms = Terms { lease: Some(yard.receipt_end(ring)), source: None, fetch_from: now + GRACE };
+            self.gatherings.extend(Gathering::new(ring, project, content, terms));
         }
-        self.gatherings = unfinished;
+        self.gatherings.retain_mut(|gathering| {
+            match gathering.advance(now, &mut Shift::of(STEPS), yard, out) {
+                Ok(progress) => progress != Progress::Complete,
+                Err(Failure::Malformed(_)) => false,
+                Err(_) => {
+                    failed.push(gathering.ring);
+                    false
+                }
+            }
+        });
         failed
     }
 
     pub fn deadline(&self) -> Option<Instant> {
         (!self.queued.is_empty() || !self.gatherings.is_empty()).then_some(self.next_tick)
-    }
-
-    /// The lease keeps the chunks from a census that had passed this version's place before it was saved.
-    fn begin(&mut self, now: Instant, yard: &Yard) -> Option<Gathering> {
-        let (ring, project, content) = self.queued.pop_front()?;
-        let terms = Terms { lease: Some(yard.receipt_end(ring)), source: None, fetch_from: now + GRACE };
-        Gathering::new(ring, project, content, terms).ok()
     }
 }
