@@ -86,7 +86,7 @@ impl Profile {
             let seed = seed_of(key);
             let same_cluster =
                 |held: Vec<u8>| Roster::from_text(&held).is_ok_and(|it| it.founding == roster.founding);
-            if !held(KEY)?.is_none_or(|held| held == seed) || !held(FOUNDING)?.is_none_or(same_cluster) {
+            if held(KEY)?.is_some_and(|held| held != seed) || !held(FOUNDING)?.is_none_or(same_cluster) {
                 return Err(io::Error::other("it holds a profile of another user or cluster"));
             }
             replace(folder, KEY, &seed)?;
