@@ -35,6 +35,9 @@ pub enum Error {
     NameTaken(String),
     #[error("{0}")]
     NotFound(String),
+    /// Certified: the version was saved once, which is not so of one that is merely not found.
+    #[error("version {0} was saved, but has expired or been erased since")]
+    Gone(VersionNumber),
     #[error("no known ring holds this project")]
     NoRing,
     /// Nothing was sent.
@@ -94,9 +97,13 @@ pub enum Trouble {
 impl Error {
     pub fn class(&self) -> Class {
         match self {
-            Self::Invalid(_) | Self::Refused(Refusal::Invalid) => Class::Usage,
-            Self::NotFound(_) | Self::NoRing | Self::Refused(Refusal::NoProject) => Class::NotFound,
-            Self::Conflict { .. } | Self::NameTaken(_) | Self::Refused(Refusal::Outdated) => Class::Conflict,
+            Self::Invalid(_) | Self::Refused(Refusal::Invalid | Refusal::Latest) => Class::Usage,
+            Self::NotFound(_) | Self::Gone(_) | Self::NoRing | Self::Refused(Refusal::NoProject) => {
+                Class::NotFound
+            }
+            Self::Conflict { .. }
+            | Self::NameTaken(_)
+            | Self::Refused(Refusal::Outdated | Refusal::NotEmpty) => Class::Conflict,
             Self::Unknown { .. } | Self::Expired | Self::NotStored(_) | Self::Unavailable(_) => {
                 Class::Unavailable
             }
@@ -104,6 +111,10 @@ impl Error {
             Self::Unverified(_) | Self::Rewound { .. } => Class::Unverified,
             Self::Io { .. } => Class::Local,
         }
+    }
+
+    pub(crate) fn no_project(name: &str) -> Self {
+        Self::NotFound(format!("there is no project named {name:?}; see `keel project ls`"))
     }
 
     /// For `map_err`: an IO error, with what was being attempted.

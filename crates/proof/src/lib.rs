@@ -23,6 +23,7 @@ mod head;
 mod ids;
 mod keys;
 mod layout;
+mod ledger;
 mod lineage;
 mod mandate;
 mod order;
@@ -52,6 +53,7 @@ pub use ids::{
 };
 pub use keys::{PublicKey, SecretKey, Signature};
 pub use layout::Layout;
+pub use ledger::{Ledger, Settings};
 pub use lineage::{Cut, Lineage, Succession};
 pub use mandate::{Charter, Mandate};
 pub use order::{Administrators, Command, Order, Seating, Sitter};

@@ -8,7 +8,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use crate::{
     Blob, Certificate, Invalid, Key, KeyRange, Outcome, ProjectId, PublicKey, RequestKey, Right, Succession,
 };
-use crate::{Verified, Version, VersionNumber, state};
+use crate::{Ledger, Verified, Version, VersionNumber, state};
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Query {
@@ -33,6 +33,8 @@ pub enum Query {
     Outcome(RequestKey),
     /// A user's right in a project, which also proves a denial.
     Right(ProjectId, PublicKey),
+    /// Of the key's project. The path only picks the ring.
+    Ledger(Key),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -47,6 +49,9 @@ pub enum Found {
     },
     Outcome(Option<Outcome>),
     Right(Option<Right>),
+    /// To `Version`: it was saved once, and has expired or been erased since.
+    Gone(VersionNumber),
+    Ledger(Ledger),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -71,7 +76,9 @@ impl Query {
     /// Whether a ring with this range may answer. Otherwise one that gave a file away could prove it absent.
     pub fn within(&self, range: &KeyRange) -> bool {
         match self {
-            Self::Latest(key) | Self::Version(key, _) | Self::History { key, .. } => range.contains(key),
+            Self::Latest(key) | Self::Version(key, _) | Self::History { key, .. } | Self::Ledger(key) => {
+                range.contains(key)
+            }
             Self::List { prefix, from, .. } => {
                 range.contains(&Key::new(prefix.project, from.max(&prefix.path)))
             }

@@ -11,7 +11,7 @@ use crate::limits::{INLINE_BYTES, METADATA_BYTES, PATH_BYTES};
 use crate::{
     ClusterId, Epoch, Hash, Invalid, Key, Metadata, Order, PublicKey, Receipt, RequestId, SecretKey,
 };
-use crate::{Mandate, RingId, Signature, Succession, Time, Verified, Verifier, VersionNumber};
+use crate::{Mandate, RingId, Settings, Signature, Succession, Time, Verified, Verifier, VersionNumber};
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Request {
@@ -69,6 +69,12 @@ pub enum Op {
         metadata: Metadata,
         again: bool,
     },
+    /// An owner sets what the project keeps, and its quota.
+    Configure(Settings),
+    /// An owner removes one old version of the file.
+    Erase(VersionNumber),
+    /// An owner ends a project that has no live files, and with it all old versions and rights.
+    Close,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -129,12 +135,16 @@ pub enum Refusal {
     NoProject,
     #[error("you lack the right to do this; ask an owner of the project")]
     Denied,
-    #[error("the project is over its quota")]
+    #[error("it would take the project over its quota; see `keel project show`")]
     Quota,
     #[error("it no longer applies to the ring's present state")]
     Outdated,
     #[error("it is not a valid operation here")]
     Invalid,
+    #[error("the latest version cannot be erased; delete or replace the file first")]
+    Latest,
+    #[error("the project still has files; delete them first")]
+    NotEmpty,
 }
 
 impl Request {

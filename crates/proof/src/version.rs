@@ -20,3 +20,10 @@ pub struct Version {
     pub content: Option<Content>,
     pub metadata: Metadata,
 }
+
+impl Version {
+    /// 0 for a delete.
+    pub fn size(&self) -> u64 {
+        self.content.map_or(0, |content| content.size)
+    }
+}

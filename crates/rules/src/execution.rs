@@ -5,11 +5,13 @@
 //!   has one is invalid.
 //! - A refusal changes nothing but the outcomes, so an operation checks everything before it writes.
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use keel_proof::limits::{BATCH_BYTES, BATCH_ENTRIES, ENTRY_BYTES, INLINE_BYTES, OUTCOME_RETENTION};
 use keel_proof::map::MissingNode;
 use keel_proof::state::{Changes, State};
 use keel_proof::{Batch, Committee, Entry, Head, Invalid, Op, Outcome, ProjectId, Refusal, Request};
-use keel_proof::{RequestId, RequestKey, Right, Time, View};
+use keel_proof::{Ledger, RequestId, RequestKey, Right, Time, View};
 
 use crate::admit::encoded_size;
 use crate::{Error, Executed, Rules};
@@ -23,6 +25,12 @@ pub(crate) struct Execution {
     pub(crate) time: Time,
     pub(crate) state: Changes,
     pub(crate) successors: Vec<Committee>,
+    /// Those that this batch has changed.
+    pub(crate) ledgers: BTreeMap<ProjectId, Ledger>,
+    /// The projects whose place in the queue of sweeps this batch has changed.
+    pub(crate) requeued: BTreeSet<ProjectId>,
+    /// The sizes of the versions that this batch has dropped.
+    pub(crate) released: u64,
     parent: Head,
     outcomes: Vec<(RequestKey, Outcome)>,
     bytes: usize,
@@ -78,6 +86,9 @@ impl Execution {
             time,
             state: state.change(),
             successors: Vec::new(),
+            ledgers: BTreeMap::new(),
+            requeued: BTreeSet::new(),
+            released: 0,
             parent: parent.clone(),
             outcomes: Vec::new(),
             bytes: 0,
@@ -127,6 +138,9 @@ impl Execution {
                 return self.write(id, request, *condition, None, metadata.clone());
             }
             Op::Share { grants } => self.share(request, grants)?,
+            Op::Configure(settings) => self.configure(request, *settings)?,
+            Op::Erase(number) => return self.erase(request, *number),
+            Op::Close => self.close(request)?,
             Op::Import(fact) => self.import(request, fact)?,
             Op::FollowCatalog(successions) => self.follow_catalog(successions)?,
             Op::Order(order) => self.obey(id, request, order)?,
@@ -150,6 +164,8 @@ impl Execution {
         if self.time.0 / FORGET_EVERY != self.parent.time.0 / FORGET_EVERY {
             self.state.forget_outcomes(self.time - OUTCOME_RETENTION)?;
         }
+        self.sweep(self.time.since(self.parent.time), batch.entries.len())?;
+        self.write_ledgers()?;
         let (state, committee) = (self.state.finish()?, &self.rules.committee);
         let head = Head {
             cluster: committee.cluster,

@@ -1,7 +1,7 @@
 //! Saves and deletes. A delete is a version, so a file's numbers never restart.
 
 use keel_proof::content::Content;
-use keel_proof::{Condition, Metadata, Op, Outcome, Request, RequestId, Version, VersionNumber};
+use keel_proof::{Condition, Metadata, Op, Outcome, ProjectId, Request, RequestId, Version, VersionNumber};
 
 use crate::execution::{Execution, Step};
 
@@ -32,7 +32,12 @@ impl Execution {
         let number = latest.next();
         let version =
             Version { number, author: request.author, request: id, time: self.time, content, metadata };
-        self.state.add_version(&request.key, previous.as_ref(), &version)?;
+        if request.key.project == ProjectId::CATALOG {
+            // Its history is the record of who administered what, and is kept for good.
+            self.state.add_version(&request.key, previous.as_ref(), &version)?;
+        } else {
+            self.supersede(&request.key, previous.as_ref(), &version)?;
+        }
         Ok(Outcome::Saved(number))
     }
 }

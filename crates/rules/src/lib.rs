@@ -14,7 +14,9 @@ mod files;
 mod import;
 mod join;
 mod rekey;
+mod retention;
 mod sharing;
+mod sweep;
 
 use std::sync::Arc;
 

@@ -1,4 +1,5 @@
-//! Who may do what in a project. A project exists in a ring once it has an owner, and always keeps one.
+//! Who may do what in a project. A project exists in a ring once it has an owner, and keeps one until
+//! it is closed.
 
 use std::collections::BTreeMap;
 
@@ -24,11 +25,12 @@ impl Execution {
     }
 
     /// Does nothing to a project that is here already, so an old fact cannot bring back its first owner.
+    /// Nor does it bring back a project that was closed.
     pub(crate) fn create_project(&mut self, project: ProjectId, owner: PublicKey) -> Step {
-        if self.owners(project)? > 0 {
-            return Ok(());
+        match self.state.note::<u64>(Note::Owners(project))? {
+            Some(owners) => require(owners > 0, Refusal::Outdated),
+            None => self.set_grants(project, &BTreeMap::from([(owner, Some(Right::Own))])),
         }
-        self.set_grants(project, &BTreeMap::from([(owner, Some(Right::Own))]))
     }
 
     fn set_grants(&mut self, project: ProjectId, grants: &BTreeMap<PublicKey, Option<Right>>) -> Step {

@@ -134,7 +134,7 @@ impl Knowledge {
 
     pub(crate) fn ring_asked(&self, query: &Query) -> Result<RingId, Error> {
         match query {
-            Query::Latest(key) | Query::Version(key, _) => self.ring_of(key),
+            Query::Latest(key) | Query::Version(key, _) | Query::Ledger(key) => self.ring_of(key),
             Query::History { key, .. } | Query::List { prefix: key, .. } => self.ring_of(key),
             Query::Right(project, _) => self.ring_of(&Key::new(*project, "")),
             Query::Outcome(_) => Err(Error::Invalid(Invalid::Malformed("an outcome is recalled, not read"))),

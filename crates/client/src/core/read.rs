@@ -148,7 +148,7 @@ impl Read {
 
     fn project(&self) -> Option<ProjectId> {
         match &self.query {
-            Query::Latest(key) | Query::Version(key, _) => Some(key.project),
+            Query::Latest(key) | Query::Version(key, _) | Query::Ledger(key) => Some(key.project),
             Query::History { key, .. } | Query::List { prefix: key, .. } => Some(key.project),
             Query::Right(project, _) => Some(*project),
             Query::Outcome(_) => None,

@@ -19,9 +19,9 @@ use crate::{Certified, Error, Recency};
 /// Enough to dial and ask a few servers. Nothing that needs the layout should hang on the catalog.
 const LAYOUT_PATIENCE: Duration = Duration::from_secs(3);
 
-/// Verified records by path, each with its version.
+/// Verified records by path, each with its version. One that was deleted is `None`.
 #[derive(Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Records(BTreeMap<String, (VersionNumber, Record)>);
+pub(crate) struct Records(BTreeMap<String, (VersionNumber, Option<Record>)>);
 
 impl Records {
     /// Keeps the newer of each.
@@ -36,18 +36,18 @@ impl Records {
     fn of<'a>(versions: impl IntoIterator<Item = &'a Version>) -> Self {
         let entry = |version: &Version| {
             let record = Record::from_metadata(&version.metadata)?;
-            Some((record.key().path, (version.number, record)))
+            Some((record.key().path, (version.number, Some(record))))
         };
         Self(versions.into_iter().filter_map(entry).collect())
     }
 
     fn all(&self) -> impl Iterator<Item = &Record> {
-        self.0.values().map(|(_, record)| record)
+        self.0.values().filter_map(|(_, record)| record.as_ref())
     }
 
     fn project(&self, name: &str) -> Option<Project> {
         match self.0.get(&catalog::project_key(name).path)? {
-            (_, Record::Project(project)) => Some(project.clone()),
+            (_, Some(Record::Project(project))) => Some(project.clone()),
             _ => None,
         }
     }
@@ -66,15 +66,23 @@ impl Client {
 
     /// Any copy of the catalog can show that a project exists. Only a fresh one can show that it does not.
     pub async fn project(&self, name: &str) -> Result<Project, Error> {
+        let mut found = lock(&self.0.records).project(name);
         for recency in [Recency::NEVER_BACKWARD, Recency::Fresh] {
-            if lock(&self.0.records).project(name).is_none() {
-                let found = self.visitor().stat(&catalog::project_key(name), Pick::Latest, recency).await?;
-                self.learn(Records::of(&found.value));
+            if found.is_none() {
+                found = self.look_up_project(name, recency).await?;
             }
         }
-        let missing =
-            || Error::NotFound(format!("there is no project named {name:?}; see `keel project ls`"));
-        lock(&self.0.records).project(name).ok_or_else(missing)
+        found.ok_or_else(|| Error::no_project(name))
+    }
+
+    /// Asks the catalog even if the name is known, since its project may have been removed or made anew.
+    pub async fn look_up_project(&self, name: &str, recency: Recency) -> Result<Option<Project>, Error> {
+        let key = catalog::project_key(name);
+        if let Some(version) = self.visitor().stat(&key, Pick::Latest, recency).await?.value {
+            let record = Record::from_metadata(&version.metadata);
+            self.learn(Records(BTreeMap::from([(key.path, (version.number, record))])));
+        }
+        Ok(lock(&self.0.records).project(name))
     }
 
     pub async fn projects(&self, recency: Recency) -> Result<Vec<Project>, Error> {

@@ -5,6 +5,7 @@ mod confirmation;
 mod content;
 mod reads;
 mod updates;
+mod upkeep;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};

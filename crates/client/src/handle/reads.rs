@@ -19,6 +19,7 @@ pub const WHOLE: Range<u64> = 0..u64::MAX;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Pick {
     Latest,
+    /// Reading one that has expired is [`Error::Gone`].
     Version(VersionNumber),
 }
 
@@ -75,7 +76,7 @@ impl User {
     ) -> Result<Certified<(Option<Version>, Option<Bytes>)>, Error> {
         let span = Span { start: range.start, end: range.end };
         let (reading, evidence) = self.ask(key, pick.query(key), Some(span), recency).await?;
-        let Found::Version(version) = reading.found else { unreachable!("a version was looked up") };
+        let version = version_in(reading.found)?;
         Ok(evidence.with((version, reading.bytes.map(|bytes| bytes.0))))
     }
 
@@ -86,7 +87,7 @@ impl User {
         recency: Recency,
     ) -> Result<Certified<Option<Version>>, Error> {
         let (reading, evidence) = self.ask(key, pick.query(key), None, recency).await?;
-        let Found::Version(version) = reading.found else { unreachable!("a version was looked up") };
+        let version = version_in(reading.found)?;
         Ok(evidence.with(version))
     }
 
@@ -167,5 +168,13 @@ impl User {
         let done = self.run(key, Operation::Read { query, span, recency }, READ_PATIENCE).await?;
         let Done::Read(reading) = done else { unreachable!("a read ends in a reading") };
         Ok(reading.split())
+    }
+}
+
+fn version_in(found: Found) -> Result<Option<Version>, Error> {
+    match found {
+        Found::Version(version) => Ok(version),
+        Found::Gone(number) => Err(Error::Gone(number)),
+        _ => unreachable!("a version was looked up"),
     }
 }

@@ -9,8 +9,8 @@ use crate::{Key, Outcome, ProjectId, PublicKey, RequestKey, Right, Time, Version
 
 /// Reads see the changes so far. After an error from a write, it must be dropped.
 pub struct Changes {
-    base: State,
-    map: Editor,
+    pub(super) base: State,
+    pub(super) map: Editor,
 }
 
 impl State {
@@ -24,7 +24,7 @@ impl Changes {
         self.map.get(&section(key.project, Part::Files), key.path.as_bytes())
     }
 
-    /// `previous` is the file's latest version so far, which moves into its history.
+    /// `previous` is the file's latest version so far, if it is to move into its history.
     pub fn add_version(
         &mut self,
         key: &Key,

@@ -11,7 +11,7 @@ type Lookup<T> = Result<T, MissingNode>;
 pub(super) fn answer(map: &mut Reader<impl Fetch>, range: &KeyRange, query: &Query) -> Lookup<Found> {
     match query {
         Query::Latest(key) => latest(map, key).map(Found::Version),
-        Query::Version(key, number) => version(map, key, *number).map(Found::Version),
+        Query::Version(key, number) => version(map, key, *number),
         Query::History { key, before, limit } => history(map, key, *before, *limit).map(Found::History),
         Query::List { prefix, from, delimiter, deleted, limit } => {
             let end = (range.end.project == prefix.project).then_some(range.end.path.as_str());
@@ -20,6 +20,9 @@ pub(super) fn answer(map: &mut Reader<impl Fetch>, range: &KeyRange, query: &Que
         }
         Query::Outcome(request) => outcome(map, request).map(Found::Outcome),
         Query::Right(project, user) => right(map, *project, user).map(Found::Right),
+        Query::Ledger(key) => {
+            Ok(Found::Ledger(map.get(&section(key.project, Part::Ledger), &[])?.unwrap_or_default()))
+        }
     }
 }
 
@@ -45,12 +48,15 @@ pub(super) fn right(
     map.get(&section(project, Part::Rights), &user.0)
 }
 
-fn version(map: &mut Reader<impl Fetch>, key: &Key, number: VersionNumber) -> Lookup<Option<Version>> {
+/// Numbers run from 1 without a gap, so one below the latest that is not in the history was there once.
+fn version(map: &mut Reader<impl Fetch>, key: &Key, number: VersionNumber) -> Lookup<Found> {
     match latest(map, key)? {
-        Some(latest) if number < latest.number => {
-            map.get(&section(key.project, Part::History), &schema::history_key(&key.path, number))
+        Some(latest) if (1..latest.number.0).contains(&number.0) => {
+            let old =
+                map.get(&section(key.project, Part::History), &schema::history_key(&key.path, number))?;
+            Ok(old.map_or(Found::Gone(number), |old| Found::Version(Some(old))))
         }
-        latest => Ok(latest.filter(|latest| latest.number == number)),
+        latest => Ok(Found::Version(latest.filter(|latest| latest.number == number))),
     }
 }
 

@@ -4,6 +4,7 @@ mod changes;
 mod contents;
 mod lookup;
 mod schema;
+mod upkeep;
 
 use std::sync::Arc;
 
@@ -15,6 +16,7 @@ use crate::{Listed, RequestKey, Right, RingId, Version};
 pub use changes::Changes;
 pub use contents::{Bookmark, contents_of};
 pub use schema::Note;
+pub use upkeep::{Reached, Sweep};
 
 /// One immutable version of the state. Clones are cheap, and may be read from any thread.
 #[derive(Clone)]
@@ -69,6 +71,11 @@ impl State {
 
     pub fn outcome(&self, request: &RequestKey) -> Result<Option<Outcome>, MissingNode> {
         lookup::outcome(&mut self.0.reader(), request)
+    }
+
+    /// See [`Note::Released`].
+    pub fn released_bytes(&self) -> Result<u64, MissingNode> {
+        Ok(self.0.reader().get(schema::RING, &crate::encode(&Note::Released))?.unwrap_or(0))
     }
 
     /// `None` for a stranger, a revoked user, or no such project. Anyone may read the catalog.

@@ -8,6 +8,8 @@
 //! | a project's rights | user | `Right` |
 //! | a project's files | path | the latest `Version` |
 //! | a project's history | path, falling number | an earlier `Version` |
+//! | a project's ledger | nothing | `Ledger` |
+//! | sweeps | when it is due, project | `Sweep` |
 //!
 //! Rights have a section of their own because a stranger is shown the proof that they have none.
 
@@ -17,12 +19,17 @@ pub(super) const RING: &[u8] = &[0];
 pub(super) const OUTCOMES: &[u8] = &[1];
 pub(super) const REVOKED: &[u8] = &[2];
 const PROJECT: u8 = 3;
+pub(super) const SWEEPS: &[u8] = &[4];
+
+/// Above every key of a project: a user's key is shorter, and no path has this byte.
+pub(super) const PAST_ALL: &[u8] = &[u8::MAX; 33];
 
 #[derive(Clone, Copy)]
 pub(super) enum Part {
     Rights = 0,
     Files = 1,
     History = 2,
+    Ledger = 3,
 }
 
 /// What the rules remember for themselves. No query reads a note.
@@ -36,6 +43,8 @@ pub enum Note {
     Owners(ProjectId),
     /// When a server last said that it was ready to join, and with what key.
     Joiner(ServerId),
+    /// The sizes of all the versions that the ring has ever dropped, as a sum that wraps around.
+    Released,
 }
 
 pub(super) fn section(project: ProjectId, part: Part) -> [u8; 18] {
@@ -49,7 +58,7 @@ pub(super) fn section(project: ProjectId, part: Part) -> [u8; 18] {
 pub(super) fn versions_of(section: &[u8]) -> Option<ProjectId> {
     let [PROJECT, id @ .., part] = section else { return None };
     let project = ProjectId(u128::from_be_bytes(id.try_into().ok()?));
-    (*part != Part::Rights as u8).then_some(project)
+    [Part::Files as u8, Part::History as u8].contains(part).then_some(project)
 }
 
 pub(super) fn outcome_key(request: &RequestKey) -> [u8; 40] {
@@ -73,4 +82,12 @@ pub(super) fn history_key(path: &str, number: VersionNumber) -> Vec<u8> {
     let mut key = history_prefix(path);
     key.extend((!number.0).to_be_bytes());
     key
+}
+
+pub(super) fn path_in_history(key: &[u8]) -> Option<String> {
+    String::from_utf8(key.iter().map_while(|byte| byte.checked_sub(1)).collect()).ok()
+}
+
+pub(super) fn sweep_key(due: Time, project: ProjectId) -> Vec<u8> {
+    [&expiry_key(due)[..], &project.0.to_be_bytes()].concat()
 }

@@ -6,4 +6,5 @@ mod files;
 mod imports;
 mod receipts;
 mod rekeys;
+mod retention;
 mod ring;

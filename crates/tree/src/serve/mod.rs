@@ -226,7 +226,7 @@ fn check_size(query: &Query) -> Result<(), Invalid> {
 /// of a request whose id they know.
 fn guarded_project(query: &Query, user: &PublicKey) -> Option<ProjectId> {
     match query {
-        Query::Latest(key) | Query::Version(key, _) => Some(key.project),
+        Query::Latest(key) | Query::Version(key, _) | Query::Ledger(key) => Some(key.project),
         Query::History { key, .. } | Query::List { prefix: key, .. } => Some(key.project),
         Query::Right(project, whose) => (whose != user).then_some(*project),
         Query::Outcome(_) => None,

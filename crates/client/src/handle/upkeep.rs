@@ -1,0 +1,50 @@
+//! What an owner decides about a project: what it keeps, how much it may hold, and when it ends.
+
+use keel_proof::catalog::{self, Record};
+use keel_proof::{
+    Condition, Found, Key, Ledger, Op, Outcome, ProjectId, Query, Refusal, Settings, VersionNumber,
+};
+
+use super::{Pick, User};
+use crate::{Certified, Error, Recency};
+
+impl User {
+    /// A project's settings, and how much it holds.
+    pub async fn ledger(&self, project: ProjectId, recency: Recency) -> Result<Certified<Ledger>, Error> {
+        let key = Key::new(project, "");
+        let (reading, evidence) = self.ask(&key, Query::Ledger(key.clone()), None, recency).await?;
+        let Found::Ledger(ledger) = reading.found else { unreachable!("a ledger was looked up") };
+        Ok(evidence.with(ledger))
+    }
+
+    pub async fn configure(
+        &self,
+        project: ProjectId,
+        settings: Settings,
+    ) -> Result<Certified<Outcome>, Error> {
+        self.submit(&self.prepare(Key::new(project, ""), Op::Configure(settings))?).await
+    }
+
+    /// Removes one old version for good. The outcome is `Absent` if it was not kept.
+    pub async fn erase(&self, key: &Key, version: VersionNumber) -> Result<Certified<Outcome>, Error> {
+        self.submit(&self.prepare(key.clone(), Op::Erase(version))?).await
+    }
+
+    /// Ends a project that this user created and that has no live files, with all its old versions, and then
+    /// frees its name. If it was cut short between the two, calling it again finishes the job.
+    pub async fn remove_project(&self, name: &str) -> Result<(), Error> {
+        let key = catalog::project_key(name);
+        let found = self.stat(&key, Pick::Latest, Recency::Fresh).await?.value;
+        let record = found.and_then(|found| Some((found.number, Record::from_metadata(&found.metadata)?)));
+        let Some((number, Record::Project(project))) = record else { return Err(Error::no_project(name)) };
+        if project.owner != self.key() {
+            return Err(Error::Refused(Refusal::Denied));
+        }
+        let closed = self.submit(&self.prepare(Key::new(project.id, ""), Op::Close)?).await?;
+        if closed.value != Outcome::Refused(Refusal::NoProject) {
+            closed.saved()?;
+        }
+        self.delete(&key, Condition::Version(number)).await?.saved()?;
+        self.client.look_up_project(name, Recency::NEVER_BACKWARD).await.map(drop)
+    }
+}

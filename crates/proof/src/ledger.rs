@@ -1,0 +1,70 @@
+//! What a project keeps, and how much of it there is.
+
+use std::time::Duration;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::limits::HIDDEN;
+use crate::{Time, Version};
+
+const THIRTY_DAYS: u64 = 30 * 24 * 3600;
+
+/// An owner's choices. An old version is kept only while both limits allow it. The latest is always kept.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Settings {
+    /// Counted from when the version was replaced, not from when it was saved. `None` is for ever.
+    pub keep_seconds: Option<u64>,
+    /// A version is kept while its number is at most this far below the latest.
+    pub keep_versions: Option<u64>,
+    /// A save may not take [`Ledger::bytes`] past this.
+    pub quota: Option<u64>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Ledger {
+    pub settings: Settings,
+    /// Live files, but for the hidden ones.
+    pub files: u64,
+    pub live_bytes: u64,
+    pub old_versions: u64,
+    pub old_bytes: u64,
+    /// When the project's turn in the ring's queue of sweeps comes, if it is in it.
+    pub next_sweep: Option<Time>,
+}
+
+impl Default for Settings {
+    fn default() -> Self {
+        Self { keep_seconds: Some(THIRTY_DAYS), keep_versions: None, quota: None }
+    }
+}
+
+impl Settings {
+    pub fn keep_for(&self) -> Option<Duration> {
+        self.keep_seconds.map(Duration::from_secs)
+    }
+}
+
+/// The sums saturate, since a version may claim any size.
+impl Ledger {
+    /// The sizes of all kept versions. Bytes that two of them share count twice.
+    pub fn bytes(&self) -> u64 {
+        self.live_bytes.saturating_add(self.old_bytes)
+    }
+
+    pub fn replace_latest(&mut self, path: &str, previous: Option<&Version>, version: &Version) {
+        let is_file = |version: &Version| u64::from(version.content.is_some() && !path.starts_with(HIDDEN));
+        self.files = (self.files + is_file(version)).saturating_sub(previous.map_or(0, is_file));
+        self.live_bytes =
+            self.live_bytes.saturating_sub(previous.map_or(0, Version::size)).saturating_add(version.size());
+    }
+
+    pub fn add_old(&mut self, version: &Version) {
+        self.old_versions += 1;
+        self.old_bytes = self.old_bytes.saturating_add(version.size());
+    }
+
+    pub fn remove_old(&mut self, version: &Version) {
+        self.old_versions = self.old_versions.saturating_sub(1);
+        self.old_bytes = self.old_bytes.saturating_sub(version.size());
+    }
+}

@@ -1,0 +1,84 @@
+//! The changes that retention makes: ledgers, old versions, and the queue of projects to sweep.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use super::Changes;
+use super::schema::{self, Part, SWEEPS, section};
+use crate::map::MissingNode;
+use crate::{Key, Ledger, ProjectId, Time, Version, VersionNumber};
+
+/// A project's place in the queue.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Sweep {
+    pub due: Time,
+    pub project: ProjectId,
+    /// `None` at the start of a pass.
+    pub reached: Option<Reached>,
+}
+
+/// The old version that a sweep looked at last.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Reached {
+    pub path: String,
+    pub number: VersionNumber,
+    pub time: Time,
+}
+
+impl Changes {
+    pub fn ledger(&self, project: ProjectId) -> Result<Ledger, MissingNode> {
+        Ok(self.map.get(&section(project, Part::Ledger), &[])?.unwrap_or_default())
+    }
+
+    pub fn set_ledger(&mut self, project: ProjectId, ledger: &Ledger) -> Result<(), MissingNode> {
+        self.map.insert(&section(project, Part::Ledger), &[], ledger)
+    }
+
+    pub fn old_version(&self, key: &Key, number: VersionNumber) -> Result<Option<Version>, MissingNode> {
+        self.map.get(&section(key.project, Part::History), &schema::history_key(&key.path, number))
+    }
+
+    pub fn remove_old_version(&mut self, key: &Key, number: VersionNumber) -> Result<(), MissingNode> {
+        self.map.remove(&section(key.project, Part::History), &schema::history_key(&key.path, number))
+    }
+
+    /// The next old versions as they were before this batch: by path, and then newest first.
+    pub fn old_versions(
+        &self,
+        project: ProjectId,
+        after: Option<&Reached>,
+        limit: usize,
+    ) -> Result<Vec<(String, Version)>, MissingNode> {
+        let past = |last: &Reached| [schema::history_key(&last.path, last.number), vec![0]].concat();
+        let (mut reader, mut versions) = (self.base.0.reader(), Vec::new());
+        let mut cursor = reader.section(&section(project, Part::History))?;
+        let mut item = cursor.seek(&mut reader, &after.map(past).unwrap_or_default())?;
+        while let Some(old) = item.filter(|_| versions.len() < limit) {
+            let path = schema::path_in_history(old.key()).ok_or(MissingNode(self.base.root()))?;
+            versions.push((path, old.decode()?));
+            item = cursor.next(&mut reader)?;
+        }
+        Ok(versions)
+    }
+
+    /// Removes a project's rights and all its versions, for the price of three removals.
+    pub fn clear_project(&mut self, project: ProjectId) -> Result<(), MissingNode> {
+        let parts = [Part::Rights, Part::Files, Part::History];
+        parts
+            .into_iter()
+            .try_for_each(|part| self.map.remove_before(&section(project, part), schema::PAST_ALL))
+    }
+
+    /// The head of the queue as it was before this batch.
+    pub fn first_sweep(&self) -> Result<Option<Sweep>, MissingNode> {
+        let mut reader = self.base.0.reader();
+        reader.section(SWEEPS)?.seek(&mut reader, &[])?.map(|first| first.decode()).transpose()
+    }
+
+    pub fn add_sweep(&mut self, sweep: &Sweep) -> Result<(), MissingNode> {
+        self.map.insert(SWEEPS, &schema::sweep_key(sweep.due, sweep.project), sweep)
+    }
+
+    pub fn remove_sweep(&mut self, due: Time, project: ProjectId) -> Result<(), MissingNode> {
+        self.map.remove(SWEEPS, &schema::sweep_key(due, project))
+    }
+}

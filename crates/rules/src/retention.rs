@@ -1,0 +1,104 @@
+//! Which old versions a project keeps, and how much it may hold.
+//!
+//! - Only a file's history is ever thinned. Its latest version stays, even a delete, so numbers never restart.
+//! - The limit by count is applied by the save that crosses it, and the limit by age by a `sweep`.
+//! - A ledger is written once a batch, however many of its project's files changed.
+
+use keel_proof::limits::HIDDEN;
+use keel_proof::map::MissingNode;
+use keel_proof::state::Note;
+use keel_proof::{
+    Key, Ledger, Outcome, ProjectId, Refusal, Request, Right, Settings, Version, VersionNumber,
+};
+
+use crate::execution::{Execution, Step, require};
+
+impl Execution {
+    /// Makes `version` the latest, if the quota allows. A change that takes no more room always fits.
+    pub(crate) fn supersede(&mut self, key: &Key, previous: Option<&Version>, version: &Version) -> Step {
+        let before = self.ledger(key.project)?;
+        let Settings { keep_versions, quota, .. } = before.settings;
+        let kept = previous.filter(|_| keep_versions != Some(0) && !key.path.starts_with(HIDDEN));
+        let surplus = match kept.zip(keep_versions).and_then(|(kept, count)| kept.number.0.checked_sub(count))
+        {
+            Some(number) => self.state.old_version(key, VersionNumber(number))?,
+            None => None,
+        };
+        let mut ledger = before;
+        ledger.replace_latest(&key.path, previous, version);
+        kept.iter().for_each(|kept| ledger.add_old(kept));
+        surplus.iter().for_each(|surplus| ledger.remove_old(surplus));
+        require(quota.is_none_or(|quota| ledger.bytes() <= quota.max(before.bytes())), Refusal::Quota)?;
+
+        self.state.add_version(key, kept, version)?;
+        if let Some(surplus) = &surplus {
+            self.state.remove_old_version(key, surplus.number)?;
+        }
+        self.release(surplus.as_ref().or(previous.filter(|_| kept.is_none())).map_or(0, Version::size));
+        if let (Some(_), None, Some(age)) = (kept, ledger.next_sweep, ledger.settings.keep_for()) {
+            self.queue_sweep(key.project, &mut ledger, self.time + age, None)?;
+        }
+        self.ledgers.insert(key.project, ledger);
+        Ok(())
+    }
+
+    /// New limits apply to the versions that are there already, so a sweep starts at once.
+    pub(crate) fn configure(&mut self, request: &Request, settings: Settings) -> Step {
+        self.authorize(request, Right::Own)?;
+        let project = request.key.project;
+        let mut ledger = Ledger { settings, ..self.ledger(project)? };
+        self.queue_sweep(project, &mut ledger, self.time, None)?;
+        self.ledgers.insert(project, ledger);
+        Ok(())
+    }
+
+    pub(crate) fn erase(&mut self, request: &Request, number: VersionNumber) -> Step<Outcome> {
+        self.authorize(request, Right::Own)?;
+        let latest = crate::files::number_of(self.state.latest(&request.key)?.as_ref());
+        require(number != latest, Refusal::Latest)?;
+        let erased = self.drop_old_version(&request.key, number)?;
+        Ok(if erased { Outcome::Saved(VersionNumber(0)) } else { Outcome::Absent(VersionNumber(0)) })
+    }
+
+    /// Ends a project that has no live files. It is left with no owner, and its id cannot be used again.
+    pub(crate) fn close(&mut self, request: &Request) -> Step {
+        self.authorize(request, Right::Own)?;
+        let project = request.key.project;
+        let mut ledger = self.ledger(project)?;
+        require(ledger.files == 0, Refusal::NotEmpty)?;
+        self.cancel_sweep(project, &mut ledger)?;
+        self.release(ledger.bytes());
+        self.ledgers.insert(project, Ledger::default());
+        self.state.clear_project(project)?;
+        Ok(self.state.set_note(Note::Owners(project), &0_u64)?)
+    }
+
+    /// False if it was not kept.
+    pub(crate) fn drop_old_version(&mut self, key: &Key, number: VersionNumber) -> Result<bool, MissingNode> {
+        let Some(version) = self.state.old_version(key, number)? else { return Ok(false) };
+        let mut ledger = self.ledger(key.project)?;
+        ledger.remove_old(&version);
+        self.ledgers.insert(key.project, ledger);
+        self.release(version.size());
+        self.state.remove_old_version(key, number).map(|()| true)
+    }
+
+    pub(crate) fn ledger(&self, project: ProjectId) -> Result<Ledger, MissingNode> {
+        self.ledgers.get(&project).map_or_else(|| self.state.ledger(project), |ledger| Ok(*ledger))
+    }
+
+    pub(crate) fn write_ledgers(&mut self) -> Result<(), MissingNode> {
+        for (project, ledger) in std::mem::take(&mut self.ledgers) {
+            self.state.set_ledger(project, &ledger)?;
+        }
+        if self.released > 0 {
+            let earlier: u64 = self.state.note(Note::Released)?.unwrap_or(0);
+            self.state.set_note(Note::Released, &earlier.wrapping_add(std::mem::take(&mut self.released)))?;
+        }
+        Ok(())
+    }
+
+    fn release(&mut self, bytes: u64) {
+        self.released = self.released.saturating_add(bytes);
+    }
+}

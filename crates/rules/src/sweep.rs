@@ -1,0 +1,100 @@
+//! Expiry. Each batch ends by looking at a few old versions of the project whose turn it is.
+//!
+//! A version's age runs from when it was replaced. That is taken to be the time of the next version that is
+//! still kept, which is never too early. So a version may outlive its limit, and never falls short of it.
+
+use std::time::Duration;
+
+use keel_proof::map::MissingNode;
+use keel_proof::state::{Reached, Sweep};
+use keel_proof::{Key, Ledger, ProjectId, Settings, Time, Version};
+
+use crate::execution::Execution;
+
+/// A batch looks at one version for each millisecond since the last, and at a few for each entry, which is
+/// more than the entries add. The cap keeps it to a few milliseconds.
+const STEPS_PER_ENTRY: usize = 4;
+const STEPS: usize = 512;
+
+/// A project rests between passes for this fraction of its age limit.
+const PASSES_PER_AGE: u32 = 8;
+const LEAST_REST: Duration = Duration::from_secs(1);
+
+impl Execution {
+    pub(crate) fn sweep(&mut self, elapsed: Duration, entries: usize) -> Result<(), MissingNode> {
+        let Some(Sweep { due, project, mut reached }) = self.state.first_sweep()? else { return Ok(()) };
+        if due > self.time || self.requeued.contains(&project) {
+            return Ok(());
+        }
+        let steps = (elapsed.as_millis() as usize + STEPS_PER_ENTRY * entries).clamp(1, STEPS);
+        let settings = self.ledger(project)?.settings;
+        let versions = self.state.old_versions(project, reached.as_ref(), steps)?;
+        let is_last = versions.len() < steps;
+        for (path, version) in versions {
+            let key = Key { project, path };
+            let replaced = reached.filter(|newer| newer.path == key.path).map(|newer| newer.time);
+            if self.has_expired(&settings, &key, &version, replaced)? {
+                self.drop_old_version(&key, version.number)?;
+            }
+            reached = Some(Reached { path: key.path, number: version.number, time: version.time });
+        }
+        let mut ledger = Ledger { next_sweep: Some(due), ..self.ledger(project)? };
+        match settings.keep_for().filter(|_| ledger.old_versions > 0) {
+            // To the back of those that are due, so that a large project does not hold up the others.
+            _ if !is_last => self.queue_sweep(project, &mut ledger, self.time, reached)?,
+            Some(age) => {
+                self.queue_sweep(
+                    project,
+                    &mut ledger,
+                    self.time + LEAST_REST.max(age / PASSES_PER_AGE),
+                    None,
+                )?;
+            }
+            None => self.cancel_sweep(project, &mut ledger)?,
+        }
+        self.ledgers.insert(project, ledger);
+        Ok(())
+    }
+
+    pub(crate) fn queue_sweep(
+        &mut self,
+        project: ProjectId,
+        ledger: &mut Ledger,
+        due: Time,
+        reached: Option<Reached>,
+    ) -> Result<(), MissingNode> {
+        self.cancel_sweep(project, ledger)?;
+        ledger.next_sweep = Some(due);
+        self.state.add_sweep(&Sweep { due, project, reached })
+    }
+
+    pub(crate) fn cancel_sweep(
+        &mut self,
+        project: ProjectId,
+        ledger: &mut Ledger,
+    ) -> Result<(), MissingNode> {
+        self.requeued.insert(project);
+        ledger.next_sweep.take().map_or(Ok(()), |due| self.state.remove_sweep(due, project))
+    }
+
+    /// `replaced` is `None` for the newest of a file's old versions.
+    fn has_expired(
+        &self,
+        settings: &Settings,
+        key: &Key,
+        version: &Version,
+        replaced: Option<Time>,
+    ) -> Result<bool, MissingNode> {
+        let is_past = |time: Time| settings.keep_for().is_some_and(|age| time + age <= self.time);
+        if replaced.is_some_and(is_past) {
+            return Ok(true);
+        }
+        // Most versions are settled without a look at the latest, which is in another part of the map.
+        if settings.keep_versions.is_none() && (replaced.is_some() || !is_past(version.time)) {
+            return Ok(false);
+        }
+        let Some(latest) = self.state.latest(key)? else { return Ok(false) };
+        let behind = latest.number.0.saturating_sub(version.number.0);
+        Ok(is_past(latest.time) || settings.keep_versions.is_some_and(|count| behind > count))
+    }
+}
