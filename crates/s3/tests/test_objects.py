@@ -200,3 +200,11 @@ def test_a_connection_that_was_denied_its_100_continue_is_not_used_again(user, b
     """The aws command would hang on its next request."""
     status, headers, _ = user.request("PUT", f"/{bucket.name}/empty", {"Expect": "100-continue"}, b"")
     assert (status, headers["Connection"]) == (200, "close")
+
+
+def test_one_chunk_of_a_body_cannot_fill_the_gateways_memory(user, bucket):
+    size = 64 * MIB + 1
+    headers = {"x-amz-decoded-content-length": str(2 * size), "x-amz-trailer": "x-amz-checksum-crc32"}
+    start = b"%x\r\n" % (2 * size)
+    body = start + bytes(size - len(start))
+    assert b"EntityTooLarge" in user.request("PUT", f"/{bucket.name}/a", headers, body, "STREAMING-UNSIGNED-PAYLOAD-TRAILER")[2]

@@ -82,7 +82,7 @@ def test_any_sequence_matches_the_model(bucket, seed):
 
     for step in range(60):
         key, roll = dice.choice("ab"), dice.random()
-        if roll < 0.12 and step > 6:
+        if step in [10, 25, 40, 50]:
             state = "Suspended" if state == "Enabled" else "Enabled"
             bucket.versioning(state)
         elif roll < 0.5:

@@ -5,7 +5,7 @@ use std::io;
 use std::time::Duration;
 
 use base64::prelude::{BASE64_STANDARD, Engine};
-use futures_util::{Stream, StreamExt, stream};
+use futures_util::{Stream, StreamExt, TryStreamExt, stream};
 use http::{HeaderMap, StatusCode};
 use keel_client::{Error, Staged};
 use keel_proof::Key;
@@ -13,6 +13,7 @@ use s3s::dto::StreamingBlob;
 use s3s::{TrailingHeaders, s3_error};
 use tokio_util::io::StreamReader;
 
+use super::Backlog;
 use crate::bucket::Bucket;
 use crate::checksum::{Algorithm, Checksum, Hasher};
 use crate::failure::{Failure, Result, fail};
@@ -24,6 +25,7 @@ pub struct Body<'a> {
     pub bytes: Option<StreamingBlob>,
     pub headers: &'a HeaderMap,
     pub trailers: Option<TrailingHeaders>,
+    pub backlog: Option<Backlog>,
 }
 
 pub struct Received {
@@ -45,8 +47,10 @@ impl Body<'_> {
             fail!(InvalidRequest, "the checksum is not of the algorithm that was chosen");
         }
         let mut hasher = Hasher::new(promised.or(wanted));
-        let bytes =
-            patiently(self.bytes.take()).inspect(|bytes| bytes.iter().for_each(|bytes| hasher.update(bytes)));
+        let bytes = patiently(self.bytes.take()).inspect_ok(|bytes| {
+            hasher.update(bytes);
+            self.backlog.iter().for_each(Backlog::clear);
+        });
         let staged = bucket.user.stage(key, StreamReader::new(Box::pin(bytes))).await.map_err(blame)?;
         let (md5, checksum) = hasher.finish();
 
@@ -115,6 +119,8 @@ fn blame(error: Error) -> Failure {
         Failure::custom("XAmzContentSHA256Mismatch", StatusCode::BAD_REQUEST, message.into())
     } else if why.contains("SignatureMismatch") {
         s3_error!(SignatureDoesNotMatch, "a chunk of the body does not match its signature").into()
+    } else if why.contains(Backlog::COMPLAINT) {
+        s3_error!(EntityTooLarge, "{}", Backlog::COMPLAINT).into()
     } else if cause.kind() == io::ErrorKind::TimedOut {
         s3_error!(RequestTimeout, "the body stopped coming").into()
     } else {

@@ -112,7 +112,7 @@ pub async fn find(
         let headers = [("x-amz-delete-marker", "true".into()), ("x-amz-version-id", object.id.to_string())];
         return Err(with_headers(error, header_map(headers)));
     };
-    let id = (timeline.now() != Versioning::Never).then_some(object.id);
+    let id = (id.is_some() || timeline.now() != Versioning::Never).then_some(object.id);
     Ok(Found { key, object, content, id, bytes })
 }
 

@@ -1,5 +1,6 @@
 //! S3's operations. Those that are not listed here are answered with `NotImplemented`.
 
+mod backlog;
 mod body;
 mod buckets;
 mod copy;
@@ -19,6 +20,7 @@ use s3s::{S3, S3Request, S3Response, S3Result, s3_error};
 
 use crate::bucket::Account;
 use crate::failure::Result;
+pub use backlog::Backlog;
 
 type Reply<T> = Result<S3Response<T>>;
 

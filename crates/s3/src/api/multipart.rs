@@ -51,14 +51,14 @@ pub async fn create_multipart_upload(
 }
 
 pub async fn upload_part(account: &Account, request: S3Request<UploadPartInput>) -> Reply<UploadPartOutput> {
-    let S3Request { input, headers, trailing_headers: trailers, .. } = request;
+    let S3Request { input, headers, trailing_headers: trailers, mut extensions, .. } = request;
     let (bucket, number) = (account.bucket(&input.bucket).await?, part_number(input.part_number)?);
     // Any age will do here, since saving the part finds out whether the upload has ended.
     let upload = match bucket.find_upload(&input.key, &input.upload_id, Recency::NEVER_BACKWARD).await {
         Ok(Some(upload)) => upload,
         _ => bucket.upload(&input.key, &input.upload_id).await?,
     };
-    let body = Body { bytes: input.body, headers: &headers, trailers };
+    let body = Body { bytes: input.body, headers: &headers, trailers, backlog: extensions.remove() };
     let Received { staged, etag, checksum } =
         body.stage(bucket, &bucket.part_key(&upload, number), upload.algorithm).await?;
     bucket

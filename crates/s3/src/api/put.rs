@@ -9,12 +9,12 @@ use crate::bucket::{Account, Attempt, Change, Conditions, Labels};
 use crate::checksum::with_checksum;
 
 pub async fn put_object(account: &Account, request: S3Request<PutObjectInput>) -> Reply<PutObjectOutput> {
-    let S3Request { input, headers, trailing_headers: trailers, .. } = request;
+    let S3Request { input, headers, trailing_headers: trailers, mut extensions, .. } = request;
     let bucket = account.bucket(&input.bucket).await?;
     let (key, labels, conditions) =
         (bucket.key(&input.key)?, Labels::of_request(&headers)?, Conditions::of(&headers, "")?);
 
-    let body = Body { bytes: input.body, headers: &headers, trailers };
+    let body = Body { bytes: input.body, headers: &headers, trailers, backlog: extensions.remove() };
     let Received { staged, etag, checksum } = body.stage(bucket, &key, None).await?;
     let labels = labels.with_digests(&etag, checksum.as_ref());
     let written =

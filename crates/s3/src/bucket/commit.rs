@@ -10,14 +10,18 @@ use std::time::Duration;
 
 use http::HeaderMap;
 use keel_client::{Error, Pick, Prepared, Recency, Staged};
+use keel_proof::limits::REQUEST_LIFETIME;
 use keel_proof::{Condition, Hash, Key, Op, Outcome, Time, Version, VersionNumber};
 use s3s::s3_error;
 
-use super::{Bucket, Conditions, Labels, VersionId, Versioning};
+use super::{Bucket, Conditions, Labels, Timeline, VersionId, Versioning};
 use crate::failure::{Failure, Result, fail};
 
 /// How often other writers may slip in between a read and the update that rests on it.
 pub(super) const ROUNDS: usize = 16;
+
+/// How soon an update is stamped, as a rule.
+const USUAL_SAVE: Duration = Duration::from_millis(200);
 
 const TOKEN: &str = "s3.token";
 
@@ -45,6 +49,13 @@ pub struct Written {
     /// `None` in a bucket that has never been versioned.
     pub id: Option<VersionId>,
     pub time: Time,
+}
+
+impl Written {
+    fn of(number: VersionNumber, time: Time, timeline: &Timeline) -> Self {
+        let state = timeline.at(time);
+        Self { id: (state != Versioning::Never).then(|| VersionId::made(number, state)), time }
+    }
 }
 
 impl Attempt {
@@ -86,35 +97,38 @@ impl Bucket<'_> {
         if let Some(token) = attempt.token {
             labels.set(TOKEN, label(token));
         }
-        // Side by side, so that the reply's version id costs no time.
-        let (made, timeline) = tokio::join!(
-            self.commit(key, &change, &labels, conditions, attempt),
-            self.timeline(Recency::Fresh)
-        );
-        let mut made = made?;
-        // The write stands, so a failed read is tried again where it needs no quorum.
-        let timeline = match timeline {
-            Ok(timeline) => timeline,
-            Err(_) => self.timeline(Recency::NEVER_BACKWARD).await?,
+        let commit = self.commit(key, &change, &labels, conditions, attempt);
+        // Meanwhile, so that the reply's version id seldom costs any time.
+        let look_ahead = async {
+            let _ = self.timeline_until(keel_net::now() + USUAL_SAVE).await;
+            std::future::pending().await
         };
-        if made.is_none() && timeline.now() != Versioning::Never {
-            made = self.commit(key, &Change::Delete { again: true }, &labels, conditions, attempt).await?;
+        let (mut made, mut time) =
+            tokio::select! { biased; made = commit => made?, never = look_ahead => never };
+        let mut timeline = self.timeline_until(time).await?;
+        if made.is_none() && timeline.at(time) != Versioning::Never {
+            let marker = Change::Delete { again: true };
+            (made, time) = self.commit(key, &marker, &labels, conditions, attempt).await?;
+            timeline = self.timeline_until(time).await?;
         }
-        let (number, time) = made.unwrap_or_default();
-        let id = (timeline.now() != Versioning::Never).then(|| VersionId::made(number, timeline.at(time)));
-        Ok(Written { id, time })
+        let Some(number) = made else { return Ok(Written { id: None, time }) };
+        // The head that proves an outcome may be later than the one that made it.
+        if timeline.has_changed_since(time - REQUEST_LIFETIME) {
+            let version = self.user.stat(key, Pick::Version(number), Recency::NEVER_BACKWARD).await?.value;
+            time = version.map_or(time, |version| version.time);
+        }
+        Ok(Written::of(number, time, &timeline))
     }
 
     /// The write that an earlier attempt made, if one did.
     pub async fn written(&self, key: &Key, attempt: Attempt) -> Result<Option<(Written, Version)>> {
         let latest = self.user.stat(key, Pick::Latest, Recency::Fresh).await?.value;
         let Some(version) = self.made_by(key, latest, attempt).await? else { return Ok(None) };
-        let state = self.timeline_until(version.time).await?.at(version.time);
-        let id = (state != Versioning::Never).then(|| VersionId::made(version.number, state));
-        Ok(Some((Written { id, time: version.time }, version)))
+        let timeline = self.timeline_until(version.time).await?;
+        Ok(Some((Written::of(version.number, version.time, &timeline), version)))
     }
 
-    /// `None` if there was nothing to delete.
+    /// The version that it made, unless there was nothing to delete, and a time by which it was made.
     async fn commit(
         &self,
         key: &Key,
@@ -122,7 +136,7 @@ impl Bucket<'_> {
         labels: &Labels,
         conditions: &Conditions,
         attempt: Attempt,
-    ) -> Result<Option<(VersionNumber, Time)>> {
+    ) -> Result<(Option<VersionNumber>, Time)> {
         let is_retry = attempt.is_retry();
         let call = attempt.token.map(|token| Hash::of("keel/s3/doubt/1", &(token, key)));
         if let Some(earlier) = call.and_then(|call| self.account.in_doubt.get(&call)) {
@@ -139,15 +153,15 @@ impl Bucket<'_> {
                 None => {
                     let latest = self.user.stat(key, Pick::Latest, Recency::Fresh).await?.value;
                     if is_retry && let Some(made) = self.made_by(key, latest.clone(), attempt).await? {
-                        return Ok(Some((made.number, made.time)));
+                        return Ok((Some(made.number), made.time));
                     }
                     conditions.admit(latest.as_ref())?;
                     if conditions.is_none() { Condition::Always } else { following(latest.as_ref()) }
                 }
             };
             match self.submit(self.sign(key, change, condition, labels)?, call).await? {
-                (Outcome::Saved(number), time) => return Ok(Some((number, time))),
-                (Outcome::Absent(_), _) => return Ok(None),
+                (Outcome::Saved(number), time) => return Ok((Some(number), time)),
+                (Outcome::Absent(_), time) => return Ok((None, time)),
                 (Outcome::Refused(refusal), _) => return Err(Error::Refused(refusal).into()),
                 (Outcome::Conflict { .. }, _) if condition == Condition::Absent => {
                     fail!(PreconditionFailed, "the object exists already");

@@ -3,8 +3,12 @@
 //! Keel keeps every file's history whatever the state. The state only decides what S3 shows of it, by the
 //! time that the ring stamped on each version. So a write never waits to learn the state, and a file saved
 //! without S3 is treated like any other.
+//!
+//! A change takes effect a little after it is saved. What was read at one head is therefore right about
+//! every version stamped until that much later, and most requests need not read it again.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use keel_client::{Pick, Recency, WHOLE};
@@ -16,6 +20,9 @@ use super::commit::{ROUNDS, contended};
 use crate::failure::Result;
 
 const FILE: &str = "versioning";
+
+/// More than the second that may pass between two heads of an idle ring.
+const NOTICE: Duration = Duration::from_millis(1500);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Versioning {
@@ -29,11 +36,11 @@ pub struct Timeline {
     /// Oldest first.
     changes: Vec<(Time, Versioning)>,
     number: VersionNumber,
-    /// The time of the head that it was read at.
+    /// No change that it lacks takes effect before this.
     known_until: Time,
 }
 
-/// The hidden file. The latest change took place when the file was saved, which its writer cannot know.
+/// The hidden file. The latest change is timed from the file's own stamp, which its writer cannot know.
 #[derive(BorshSerialize, BorshDeserialize)]
 struct Record {
     earlier: Vec<(Time, Versioning)>,
@@ -46,6 +53,11 @@ impl Timeline {
         change.map_or(Versioning::Never, |(_, state)| *state)
     }
 
+    pub(super) fn has_changed_since(&self, time: Time) -> bool {
+        self.changes.last().is_some_and(|(changed, _)| *changed >= time)
+    }
+
+    /// Or within a moment.
     pub fn now(&self) -> Versioning {
         self.at(Time(u64::MAX))
     }
@@ -58,12 +70,12 @@ impl Bucket<'_> {
         let mut timeline = Timeline {
             changes: Vec::new(),
             number: VersionNumber(0),
-            known_until: file.certificate.head.time,
+            known_until: file.certificate.head.time + NOTICE,
         };
         if let Some(version) = &file.version {
             timeline.number = version.number;
             if let Ok(Record { earlier, latest }) = borsh::from_slice(&file.bytes) {
-                timeline.changes = [earlier, vec![(version.time, latest)]].concat();
+                timeline.changes = [earlier, vec![(version.time + NOTICE, latest)]].concat();
             }
         }
         let timeline = Arc::new(timeline);
@@ -79,21 +91,24 @@ impl Bucket<'_> {
         }
     }
 
+    /// Returns once the state is in effect.
     pub async fn set_versioning(&self, latest: Versioning) -> Result<()> {
         self.require(Right::Own).await?;
         for _ in 0..ROUNDS {
             let timeline = self.timeline(Recency::Fresh).await?;
-            if timeline.now() == latest {
-                return Ok(());
+            if timeline.now() != latest {
+                let record = encode(&Record { earlier: timeline.changes.clone(), latest });
+                let outcome = self
+                    .user
+                    .save(&self.hidden(FILE), record.into(), Condition::Version(timeline.number))
+                    .await?;
+                if matches!(outcome.value, Outcome::Conflict { .. }) {
+                    continue;
+                }
+                outcome.saved()?;
             }
-            let record = encode(&Record { earlier: timeline.changes.clone(), latest });
-            let outcome = self
-                .user
-                .save(&self.hidden(FILE), record.into(), Condition::Version(timeline.number))
-                .await?;
-            if !matches!(outcome.value, Outcome::Conflict { .. }) {
-                return Ok(outcome.saved().map(drop)?);
-            }
+            tokio::time::sleep(NOTICE).await;
+            return self.timeline(Recency::NEVER_BACKWARD).await.map(drop);
         }
         Err(contended())
     }

@@ -26,7 +26,7 @@ use tokio::runtime::Runtime;
 use tokio::sync::Semaphore;
 use tokio_rustls::TlsAcceptor;
 
-use crate::api::Api;
+use crate::api::{Api, Backlog};
 use crate::bucket::Account;
 pub use keys::AccessKey;
 use quirks::Quirks;
@@ -196,7 +196,7 @@ async fn converse(stream: impl AsyncRead + AsyncWrite + Unpin, service: S3Servic
 async fn answer(service: S3Service, request: Request<Incoming>) -> Result<HttpResponse, Infallible> {
     let quirks = Quirks::of(request.headers());
     let response = match signed::check(request.method(), request.uri(), request.headers()) {
-        Ok(()) => service.call(request.map(Body::from)).await.ok(),
+        Ok(()) => service.call(Backlog::watch(request.map(Body::from))).await.ok(),
         Err(refusal) => refusal.to_http_response().ok(),
     };
     let mut response = response.unwrap_or_else(|| {

@@ -1,0 +1,74 @@
+"""A gateway whose ring is in trouble."""
+
+import json
+import os
+import signal
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+from botocore.exceptions import ClientError
+
+from harness import Bucket, Cluster, User, gateway
+
+
+@pytest.fixture
+def troubled(tmp_path):
+    """A demo of its own, and a way to signal all its servers."""
+    demo = Cluster("keel", "demo", "--dir", tmp_path / "demo")
+    servers = [int(file.read_text()) for file in tmp_path.glob("demo/servers/*/server.pid")]
+
+    def signal_all(number):
+        for server in servers:
+            os.kill(server, number)
+
+    yield User(demo.environment), signal_all
+    signal_all(signal.SIGCONT)
+    demo.stop()
+
+
+def versions(user, key):
+    return [json.loads(line) for line in user.run("keel", "log", "--json", f"keel://demo/{key}").splitlines()]
+
+
+def test_a_put_without_a_certificate_is_a_503_and_its_retry_applies_it_once(troubled):
+    user, signal_all = troubled
+    with gateway(user, "--timeout", "2") as (hasty,):
+
+        def put(key, attempt):
+            call = {"amz-sdk-invocation-id": key, "amz-sdk-request": f"attempt={attempt}"}
+            return hasty.request("PUT", f"/demo/{key}", call, b"once")[0]
+
+        def insist(key, attempts):
+            assert next(status for status in (put(key, attempt) for attempt in attempts) if status != 503) == 200
+
+        insist("warm", range(1, 30))
+        signal_all(signal.SIGSTOP)
+        assert [put("late", 1), put("late", 2)] == [503, 503]
+        signal_all(signal.SIGCONT)
+        insist("late", range(3, 30))
+    assert len(versions(user, "late")) == 1
+
+
+def test_a_counter_is_exact_while_leaders_die():
+    """An increment that was answered with 412 must not have applied, and one answered with 200 must have."""
+    faults = 'fault=[{at_s=1,until_s=3,do="kill",target={role="leader"}},{at_s=4,until_s=6,do="pause",target={role="leader"}}]'
+    lab = Cluster("keel-lab", "up", "--site", "boston", "--set", faults)
+
+    def increment(_):
+        while True:
+            seen = bucket.get_object(Key="n")
+            try:
+                return bucket.put("n", b"%d" % (int(seen["Body"].read()) + 1), IfMatch=seen["ETag"])
+            except ClientError as error:
+                assert error.response["Error"]["Code"] == "PreconditionFailed"
+
+    try:
+        # So impatient that boto3 itself gives up on replies, and sends its writes again.
+        bucket = Bucket(User(lab.environment).boto(read_timeout=0.6, retries={"max_attempts": 12}), "demo")
+        bucket.put("n", b"0")
+        with ThreadPoolExecutor(3) as pool:
+            list(pool.map(increment, range(24)))
+        assert bucket.get("n") == b"24"
+        assert len(versions(User(lab.environment), "n")) == 25
+    finally:
+        lab.stop()
