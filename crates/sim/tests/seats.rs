@@ -282,6 +282,28 @@ fn a_recovery_keeps_a_save_whose_signers_are_the_victims_and_whose_certificate_o
     }
 }
 
+/// The servers that were given up for lost come back for a moment, between the plan and the fence.
+#[test]
+fn a_recovery_chooses_its_head_only_after_the_fence() {
+    let mut sim = cluster(1, [2, 3]);
+    let lost = servers([2, 3]);
+    save(&mut sim, 0, 100);
+    lost.iter().for_each(|server| sim.pause(*server));
+    let named = lost.clone();
+    let job = sim.operate(async move |operator| operator.plan_recovery(&operator.survey().await, &named));
+    let plans = Vec::from_iter(sim.finish(&job, JOB).unwrap().into_values().map(Result::unwrap));
+
+    lost.iter().for_each(|server| sim.resume(*server));
+    let number = save(&mut sim, 2, 100);
+    lost.iter().for_each(|server| sim.cut_power(*server));
+    let job = sim.operate(async move |operator| {
+        operator.recover(&vec![key("administrator", 0)], &plans, |_| {}).await
+    });
+    assert!(sim.finish(&job, JOB).expect("the job ends").unwrap().iter().all(Result::is_ok));
+    assert_eq!(save(&mut sim, 0, 100), number.next());
+    audit(&mut sim, number.next());
+}
+
 #[test]
 fn a_ring_that_a_recovery_shrank_grows_again() {
     let mut sim = cluster(2, 1..4);

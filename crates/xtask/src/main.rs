@@ -1,5 +1,6 @@
 //! The project's own chores, run as `cargo xtask`.
 
+mod mutants;
 mod s3;
 
 use std::path::{Path, PathBuf};
@@ -25,6 +26,11 @@ enum Task {
         #[arg(trailing_var_arg = true, allow_hyphen_values = true)]
         arguments: Vec<String>,
     },
+    /// Plant protocol bugs in a copy of the tree, one at a time, and show the test that catches each.
+    Mutants {
+        /// Only those whose name contains one of these.
+        names: Vec<String>,
+    },
 }
 
 fn main() -> anyhow::Result<()> {
@@ -37,13 +43,17 @@ fn main() -> anyhow::Result<()> {
         }
         Task::S3 { arguments } => s3::test(&arguments),
         Task::Sim { arguments } => cargo("run --release --package keel-sim --", &arguments),
+        Task::Mutants { names } => mutants::hunt(&names),
     }
 }
 
 fn cargo(words: &str, more: &[String]) -> anyhow::Result<()> {
     eprintln!("$ cargo {words} {}", more.join(" "));
-    let mut command = Command::new(std::env::var_os("CARGO").unwrap_or_else(|| "cargo".into()));
-    run(command.args(words.split(' ')).args(more))
+    run(cargo_command().args(words.split(' ')).args(more))
+}
+
+fn cargo_command() -> Command {
+    Command::new(std::env::var_os("CARGO").unwrap_or_else(|| "cargo".into()))
 }
 
 /// In the repository's root.

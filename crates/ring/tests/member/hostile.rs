@@ -4,9 +4,7 @@ use std::sync::Arc;
 
 use keel_machine::{Action, Peer};
 use keel_proof::catalog::{Record, User};
-use keel_proof::{
-    Block, Command, Epoch, Height, Mandate, Op, Order, ServerId, Succession, VersionNumber, View,
-};
+use keel_proof::{Block, Command, Epoch, Height, Op, Order, ServerId, Succession, VersionNumber, View};
 use keel_wire::ring::{Parcel, Progress, Standing, ToMember, ToRing};
 
 use crate::peers::{RING, SECONDARY, key, rekey};
@@ -16,10 +14,7 @@ use crate::views::proposal;
 #[test]
 fn a_recovery_that_rests_on_some_other_order_crashes_nobody() {
     let mut stage = Stage::new(3);
-    let directory = &stage.peers.rules.directory;
-    let order = Order::new(directory.cluster, Command::Fence { ring: RING, epoch: Epoch(0) });
-    let mandate = Mandate { charter: directory.founding.charter(), rotations: Vec::new(), order };
-    let successions = vec![Succession::Recovery(Box::new(mandate))];
+    let successions = vec![Succession::Recovery(Box::new(stage.peers.fence()))];
     stage.answer(&[SECONDARY, 0], Standing { successions, ..stage.standing() });
     assert!(stage.attestation().is_some());
 }

@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use keel_proof::map::MemoryNodes;
 use keel_proof::{Administrators, Block, Claim, Directory, Entry, Epoch, Founding, Hash, Head, Member, Op};
+use keel_proof::{Command, Mandate, Order, SiteId, Time, Verifier, View};
 use keel_proof::{Phase, Quorum, Request, RingId, RingPlan, Role, Seal, SecretKey, Server, ServerId, Site};
-use keel_proof::{SiteId, Time, Verifier, View};
 use keel_rules::{Executed, Rules};
 use keel_wire::ring::{NewView, Parcel, ToMember, ViewChange, Vote};
 
@@ -115,6 +115,14 @@ impl Peers {
     pub fn parcel(&self, head: &Hash) -> Option<Parcel> {
         let block = self.built.get(head)?.0.clone()?;
         Some(Parcel { contents: vec![Default::default(); block.batch.entries.len()], block })
+    }
+
+    /// The administrators' order to vote no more in the first epoch.
+    pub fn fence(&self) -> Mandate {
+        let directory = &self.rules.directory;
+        let order = Order::new(directory.cluster, Command::Fence { ring: RING, epoch: Epoch(0) });
+        let order = order.signed_by(&key("administrator", 0));
+        Mandate { charter: directory.founding.charter(), rotations: Vec::new(), order }
     }
 
     pub fn seal(&self, by: u32, claim: Claim) -> Seal {

@@ -9,8 +9,11 @@ use keel_machine::{Action, Context, Disk, Event, Input, Instant, Kept, Link, Mac
 use keel_machine::{Recovered, Ticket, Write};
 use keel_proof::content::ChunkId;
 use keel_proof::map::{MemoryNodes, NodeSource};
-use keel_proof::{Attestation, Blob, Entry, Epoch, Hash, Head, Height, Op, Phase, RingId, ServerId, View};
+use keel_proof::{Attestation, Blob, Entry, Epoch, Hash, Head, Height, Mandate, Op, Phase, RingId};
+use keel_proof::{ServerId, View};
 use keel_ring::{Primary, first_record};
+use keel_wire::admin::{Activity, Instruction};
+use keel_wire::reply::Reply;
 use keel_wire::ring::{Asker, Progress, Standing, ToMember, ToRing, Update, ViewChange, Vote};
 use keel_wire::tree::ToTree;
 use keel_wire::{Message, Tag};
@@ -242,10 +245,26 @@ impl Stage {
     }
 
     pub fn submit(&mut self, entry: Entry) {
-        let client = Peer::Client(Link { number: 0, key: key("link", 0).public() });
         let asker = Asker { tag: Tag(0), ring: RING, epoch: Epoch(0) };
         let update = Update { entry, content: Blob::default() };
-        self.handle(Input::Message(client, Message::Ring(ToRing::Submit { asker, update })));
+        self.ask(ToRing::Submit { asker, update });
+    }
+
+    /// Gives what the member then says that it is doing.
+    pub fn instruct(&mut self, mandate: Mandate) -> Activity {
+        let instruction = Instruction { ring: RING, mandate, successions: Vec::new(), prepared: None };
+        let before = self.actions.len();
+        self.ask(ToRing::Obey(Tag(0), Box::new(instruction)));
+        let activity = self.actions[before..].iter().find_map(|action| match action {
+            Action::Send(_, Message::Reply(_, Reply::Report(report))) => Some(report.seats[0].activity),
+            _ => None,
+        });
+        activity.expect("the mandate is sound")
+    }
+
+    fn ask(&mut self, message: ToRing) {
+        let client = Peer::Client(Link { number: 0, key: key("link", 0).public() });
+        self.handle(Input::Message(client, Message::Ring(message)));
     }
 
     /// What the member tells a fresh read, if anything.

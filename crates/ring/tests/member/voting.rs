@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use keel_proof::Phase::{Commit, Prepare};
 use keel_proof::{MerklePath, View};
-use keel_wire::ring::{ToMember, Vote};
+use keel_wire::ring::{Standing, ToMember, Vote};
 
 use crate::stage::{MOMENT, Stage};
 
@@ -105,6 +105,7 @@ fn c1_a_member_commits_only_a_head_whose_whole_chain_it_holds() {
     stage.blocks_are_withheld = true;
     stage.propose(0, &a2);
     stage.votes(&[0, 1, 2], Prepare, 0, &a2);
+    stage.answer(&[0], Standing { lock: stage.lock(0, &a2), ..stage.standing() });
     assert!(!stage.prepared(0, &a2) && !stage.committed(0, &a2));
     stage.blocks_are_withheld = false;
     stage.run_for(MOMENT * 3);

@@ -1,0 +1,96 @@
+//! Shows that the tests would notice if a rule were missing.
+//!
+//! Each mutant in `mutants.toml` is a patch that breaks one rule, and the test that must then fail. Patches
+//! go only into a scratch copy of the tree, which has a build folder of its own.
+
+mod patch;
+mod scratch;
+
+use std::collections::BTreeMap;
+use std::time::Instant;
+
+use anyhow::{Context, ensure};
+use serde::Deserialize;
+
+use scratch::Scratch;
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Mutant {
+    /// Under `crates/`.
+    file: String,
+    find: String,
+    put: String,
+    caught_by: Test,
+}
+
+/// Written as `crate/target/name`, where the target is one under the crate's `tests/`.
+#[derive(Deserialize)]
+#[serde(try_from = "String")]
+struct Test {
+    package: String,
+    target: String,
+    name: String,
+}
+
+impl TryFrom<String> for Test {
+    type Error = &'static str;
+
+    fn try_from(text: String) -> Result<Self, Self::Error> {
+        let parts = Vec::from_iter(text.split('/').map(str::to_owned));
+        let [package, target, name] = parts.try_into().map_err(|_| "a test is named crate/target/name")?;
+        Ok(Self { package, target, name })
+    }
+}
+
+fn all() -> anyhow::Result<BTreeMap<String, Mutant>> {
+    toml::from_str(include_str!("../../mutants.toml")).context("cannot read mutants.toml")
+}
+
+pub fn hunt(names: &[String]) -> anyhow::Result<()> {
+    let wanted = |name: &str| names.is_empty() || names.iter().any(|part| name.contains(part));
+    let mut mutants = Vec::from_iter(all()?.into_iter().filter(|(name, _)| wanted(name)));
+    ensure!(!mutants.is_empty(), "no mutant has such a name; see crates/xtask/mutants.toml");
+    // One crate at a time, so that little has to be built again.
+    mutants.sort_by_key(|(_, mutant)| mutant.file.clone());
+
+    let (began, scratch) = (Instant::now(), Scratch::refresh()?);
+    eprintln!("Running the tests with no bug planted. The first build takes a few minutes.");
+    for (name, mutant) in &mutants {
+        ensure!(scratch.passes(&mutant.caught_by)?, "the test of {name} fails with no bug planted");
+    }
+    let mut survivors = Vec::new();
+    for (name, mutant) in &mutants {
+        let passes = scratch.with(mutant, || scratch.passes(&mutant.caught_by));
+        let survived = passes.with_context(|| format!("cannot try {name}"))?;
+        println!("{name:<40} {} {}", if survived { "SURVIVED" } else { "caught by" }, mutant.caught_by.name);
+        survivors.extend(survived.then_some(name.as_str()));
+    }
+    println!("{} of {} caught in {:.0?}", mutants.len() - survivors.len(), mutants.len(), began.elapsed());
+    ensure!(survivors.is_empty(), "no test stands behind these rules: {}", survivors.join(", "));
+    Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use std::fs;
+
+    use super::*;
+
+    #[test]
+    fn every_patch_still_applies_and_every_test_still_exists() {
+        let crates = crate::root().join("crates");
+        for (name, Mutant { file, find, put, caught_by }) in all().unwrap() {
+            let stale = |what| format!("mend [{name}] in crates/xtask/mutants.toml: {what}");
+            let code = fs::read_to_string(crates.join(&file)).expect(&stale("its file is gone"));
+            assert!(patch::apply(&code, &find, &put).is_ok(), "{}", stale("its patch does not apply"));
+
+            let (module, function) = caught_by.name.rsplit_once("::").unzip();
+            let target = crates.join(&caught_by.package).join("tests").join(&caught_by.target);
+            let tests = module.map_or(target.clone(), |module| target.join(module)).with_extension("rs");
+            let heading = format!("fn {}(", function.unwrap_or(&caught_by.name));
+            let found = fs::read_to_string(tests).is_ok_and(|tests| tests.contains(&heading));
+            assert!(found, "{}", stale("its test is gone"));
+        }
+    }
+}
