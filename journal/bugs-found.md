@@ -102,10 +102,10 @@
   the log alone could not prove the epoch.
 - **Fix.** Every start logs the lineage first.
 - **Test.** `an_epoch_learnt_from_a_copied_state_outlives_that_state` in `crates/sim/tests/restarts.rs`.
-## Seven that were found by reading the ring as an attacker
+## Nine that were found by reading the ring as an attacker
 
-The storms had missed all of them, since no planned attack sends just these messages. The tests are in
-`crates/ring/tests/member/`, but for the last but one. Each fix has a mutant that takes it out again.
+The storms had missed all of them, since no planned attack sends just these messages. Most of the tests are in
+`crates/ring/tests/member/`. Each fix has a mutant that takes it out again.
 
 | symptom | cause | fix | test |
 |---|---|---|---|
@@ -116,6 +116,8 @@ The storms had missed all of them, since no planned attack sends just these mess
 | Lying secondaries could slow a member that had to catch up. | Their pulses were heard, and each that claimed a later epoch took a turn of its inquiries. | Pulses count only from primaries. | `a_secondary_cannot_draw_a_members_inquiries` |
 | A member could park a whole frame, 8 MiB, in each of thousands of vote slots. | Votes are kept before their seals are checked, and only the check bounded a seal's path. | A long path does not decode. Messages kept for the next epoch have a size limit too. | `an_endless_path_does_not_decode` |
 | Whoever saw one order of the administrators could take most of a ring's time. | Any request that carried a valid order or mandate had a user's guaranteed share, under any key. | A mandate counts only for its joiners, and an order only until it is carried out. | `an_order_earns_its_bearer_a_share_only_until_it_is_carried_out` |
+| One liar could have an honest leader deposed, and starve its users. | Any primary could mark its forwards as guaranteed. They go first, and all senders shared one limit, so an honest member's were dropped. | Each member has a limit of its own. | `a_liar_cannot_take_all_the_room_that_a_leader_keeps_for_guaranteed_requests` |
+| When seven leaders stalled together, each in its own ring, some were never deposed. | A server that found three leaders late took itself for the slow one. Only the first to be late drew complaints. | That excuses 3 s and no more. | `leaders_that_stall_together_do_not_excuse_each_other_for_long` |
 
 ## A follower blamed honest parents after a recovery that went back
 

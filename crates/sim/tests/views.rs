@@ -81,3 +81,21 @@ fn even_the_longest_timeout_lets_saves_resume_within_five_seconds() {
     sim.cut_power(sim.leader(RING));
     assert!(timed_save(&mut sim) < Duration::from_secs(5));
 }
+
+/// A server that finds three leaders late takes itself for the slow one. But they may be a liar in each ring.
+#[test]
+fn leaders_that_stall_together_do_not_excuse_each_other_for_long() {
+    let mut sim = Sim::new(0, Shape { projects: 6, ..Shape::tolerating(2) }, Detail::Faults);
+    sim.run_for(Duration::from_secs(3));
+    sim.lose(|from, _, message| match message {
+        Message::Ring(ToRing::Member {
+            ring,
+            message: ToMember::Propose { .. } | ToMember::Complain(_),
+            ..
+        }) => from == Node::Server(ServerId(ring.0 as u32)),
+        _ => false,
+    });
+    sim.run_for(Duration::from_secs(6));
+    assert!(sim.shape.rings().iter().all(|ring| sim.leader(*ring) != ServerId(ring.0 as u32)));
+    timed_save(&mut sim);
+}

@@ -153,7 +153,8 @@ fn one_late_save_sends_the_next_ones_to_all_for_a_while() {
     let mut stage = Stage::new(&ring, HOME, owner());
     let prepared = stage.save(&ring);
     stage.sent();
-    assert!(stage.wait() > ring.directory.save_time(ring.lineage.committee(), HOME, HOME, 3));
+    let (network, waited) = (ring.directory.save_time(ring.lineage.committee(), HOME, HOME, 3), stage.wait());
+    assert!(network < waited && waited <= network + Duration::from_millis(350), "{waited:?}");
     assert_eq!(stage.told(&prepared), submits(&MEMBERS));
 
     assert_eq!(stage.first_sends(&ring), submits(&MEMBERS));

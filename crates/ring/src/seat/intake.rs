@@ -8,12 +8,11 @@ use std::time::Duration;
 use keel_machine::{Context, Link};
 use keel_proof::catalog::Record;
 use keel_proof::limits::{CLOCK_TOLERANCE, REQUEST_LIFETIME};
-use keel_proof::{Command, Hash, Invalid, Op, Request, RequestKey, Right, RingId, VersionNumber};
+use keel_proof::{Command, Hash, Invalid, Op, Request, RequestKey, Right, RingId, ServerId, VersionNumber};
 use keel_wire::reply::{Declined, Reply};
 use keel_wire::ring::{Asker, Update};
 
 use super::Seat;
-
 use super::waiters::Waiter;
 use crate::step::Step;
 
@@ -39,14 +38,16 @@ impl Seat {
         self.waiters.drop_link(link);
     }
 
-    pub(super) fn on_forward(&mut self, step: &mut Step, update: Update, guaranteed: bool) {
+    pub(super) fn on_forward(&mut self, step: &mut Step, from: ServerId, update: Update, guaranteed: bool) {
+        let guaranteed =
+            guaranteed && self.term.committee.member(from).is_ok() && self.pool.may_be_hurried_by(from);
         let request = update.entry.signed.request.request_key();
         if self.pool.get(&request).is_none() && !self.is_decided(&request) {
             // The forwarder may be in another epoch, or have another time, so a refusal blames nobody.
             _ = self.take_in(step, request, update, guaranteed);
         }
         if guaranteed {
-            self.pool.hurry(request);
+            self.pool.hurry(request, from);
         }
     }
 

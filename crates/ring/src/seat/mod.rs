@@ -192,7 +192,7 @@ impl Seat {
             _ if !step.is_primary(from) => {}
             ToMember::Fetch { head, above } => self.on_fetch(step, from, head, above),
             ToMember::Forward { update, guaranteed } if self.is_member() => {
-                self.on_forward(step, update, guaranteed)
+                self.on_forward(step, from, update, guaranteed)
             }
             ToMember::Forward { .. } => {}
             message if epoch == current.next() && self.term.committee.member(from).is_ok() => {

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use keel_machine::Instant;
-use keel_proof::{PublicKey, RequestKey, Time};
+use keel_proof::{PublicKey, RequestKey, ServerId, Time};
 use keel_wire::ring::{ToMember, Update};
 
 const POOL_BYTES: usize = 96 * 1024 * 1024;
@@ -22,8 +22,9 @@ const QUEUE: usize = 512;
 const GUARANTEED_EACH: usize = 2;
 const GUARANTEED: usize = 64;
 
-/// The leader takes guaranteed requests first, up to what all the members together may send.
-const URGENT: usize = GUARANTEED * keel_proof::limits::RING_MEMBERS;
+/// The leader takes guaranteed requests first, up to this many from each member, which may be lying. One that
+/// has a certificate before the leader does may already be sending the next.
+const HURRIED_EACH: usize = 2 * GUARANTEED;
 
 /// Requests from those with no right to write, which are owed a certified refusal and no more.
 const STRANGERS: usize = 128;
@@ -35,6 +36,7 @@ pub(super) struct Pending {
     pub guaranteed: bool,
     /// It waits for us to propose it.
     queued: bool,
+    hurried_by: Option<ServerId>,
 }
 
 #[derive(Default)]
@@ -49,6 +51,7 @@ pub(super) struct Pool {
     turns: VecDeque<PublicKey>,
     queued: usize,
     urgent: VecDeque<RequestKey>,
+    hurried: BTreeMap<ServerId, usize>,
     /// For the others: requests still to be forwarded, and those on which the leader's clock runs.
     pub to_forward: VecDeque<(Instant, RequestKey)>,
     timed: [VecDeque<(Instant, RequestKey)>; 2],
@@ -92,7 +95,7 @@ impl Pool {
             return self.strangers < STRANGERS && self.bytes < POOL_BYTES / 2;
         }
         if guaranteed {
-            return self.bytes < POOL_BYTES && self.urgent.len() < URGENT;
+            return self.bytes < POOL_BYTES;
         }
         let queued = self.queues.get(user).map_or(0, VecDeque::len);
         let within_share = self.queued < 2 * QUEUE && queued <= QUEUE / (2 * self.queues.len().max(1));
@@ -101,7 +104,7 @@ impl Pool {
 
     pub fn insert(&mut self, request: RequestKey, update: Update, stranger: bool) {
         let guaranteed = !stranger && self.would_guarantee(&update.entry.signed.request.author);
-        let pending = Pending { update, stranger, guaranteed, queued: false };
+        let pending = Pending { update, stranger, guaranteed, queued: false, hurried_by: None };
         *self.held_by.entry(pending.author()).or_default() += 1;
         self.bytes += pending.bytes();
         self.strangers += usize::from(stranger);
@@ -114,6 +117,9 @@ impl Pool {
         self.bytes -= pending.bytes();
         self.strangers -= usize::from(pending.stranger);
         self.guaranteed -= usize::from(pending.guaranteed);
+        if let Some(hurried) = pending.hurried_by.and_then(|server| self.hurried.get_mut(&server)) {
+            *hurried -= 1;
+        }
         let author = pending.author();
         match self.held_by(&author) {
             1 => self.held_by.remove(&author),
@@ -142,13 +148,17 @@ impl Pool {
     }
 
     /// Moves a request ahead of the queue, because a member is timing us on it.
-    pub fn hurry(&mut self, request: RequestKey) {
-        if self.urgent.len() < URGENT
-            && self.get(&request).is_some_and(|pending| pending.queued)
-            && !self.urgent.contains(&request)
-        {
+    pub fn hurry(&mut self, request: RequestKey, by: ServerId) {
+        let waits = |pending: &&mut Pending| pending.queued && pending.hurried_by.is_none();
+        if let Some(pending) = self.requests.get_mut(&request).filter(waits) {
+            pending.hurried_by = Some(by);
+            *self.hurried.entry(by).or_default() += 1;
             self.urgent.push_back(request);
         }
+    }
+
+    pub fn may_be_hurried_by(&self, server: ServerId) -> bool {
+        self.hurried.get(&server).is_none_or(|hurried| *hurried < HURRIED_EACH)
     }
 
     /// When the leader's clock started on each request of this kind, oldest first.
@@ -186,8 +196,9 @@ impl Pool {
 
     /// Forgets who was told of what, for a new leader.
     pub fn reset(&mut self) {
-        self.requests.values_mut().for_each(|pending| pending.queued = false);
+        self.requests.values_mut().for_each(|pending| (pending.queued, pending.hurried_by) = (false, None));
         self.urgent.clear();
+        self.hurried.clear();
         self.queues.clear();
         self.turns.clear();
         self.queued = 0;

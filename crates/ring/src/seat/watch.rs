@@ -26,6 +26,9 @@ use crate::step::Step;
 /// For queues, batching and scheduling. A malicious leader can add about this much to a save.
 const SLACK: Duration = Duration::from_millis(100);
 
+/// Other leaders being late too excuses no more than this. Each ring may have f liars of its own.
+const INEXCUSABLE: Duration = Duration::from_secs(3);
+
 const COMPLAINT_LIFE: Duration = Duration::from_millis(1500);
 
 const COMPLAINT_SPACING: Duration = Duration::from_millis(200);
@@ -222,9 +225,10 @@ impl Seat {
             self.watch.next_relay = now + COMPLAINT_SPACING;
             self.broadcast(step, pending.forward());
         }
-        let missed_heartbeat = self.watch.waited(now, self.watch.last_certified + HEARTBEAT) > bound;
-        let late = missed_heartbeat || !covered || pending.is_some_and(|pending| pending.guaranteed);
-        late && step.throughput.is_alone_in_being_late(now, self.term.leader())
+        let heartbeat = self.watch.waited(now, self.watch.last_certified + HEARTBEAT).saturating_sub(bound);
+        let late = !heartbeat.is_zero() || !covered || pending.is_some_and(|pending| pending.guaranteed);
+        late && (step.throughput.is_alone_in_being_late(now, self.term.leader())
+            || lateness.max(heartbeat) > INEXCUSABLE)
     }
 
     fn leader_is_silent(&self, now: Instant) -> bool {

@@ -5,9 +5,9 @@ use std::sync::Arc;
 use keel_machine::{Action, Peer};
 use keel_proof::catalog::{Record, User};
 use keel_proof::{Block, Command, Epoch, Height, Op, Order, ServerId, Succession, VersionNumber, View};
-use keel_wire::ring::{Parcel, Progress, Standing, ToMember, ToRing};
+use keel_wire::ring::{Parcel, Progress, Standing, ToMember, ToRing, Update};
 
-use crate::peers::{RING, SECONDARY, key, rekey};
+use crate::peers::{RING, SECONDARY, futile, key, rekey};
 use crate::stage::{MOMENT, Stage};
 use crate::views::proposal;
 
@@ -70,4 +70,22 @@ fn a_leader_cannot_fill_memory_with_blocks_that_it_never_proposes() {
         taken.push(stage.prepared(0, &tip));
     }
     assert!(taken[0] && !taken[7], "{taken:?}");
+}
+
+/// Or the leader would drop what an honest member is timing it on, and be deposed.
+#[test]
+fn a_liar_cannot_take_all_the_room_that_a_leader_keeps_for_guaranteed_requests() {
+    let mut stage = Stage::new(0);
+    let mut forward = |member| {
+        let entry = stage.peers.entry(member, stage.now.time, futile());
+        let update = Update { entry: entry.clone(), content: Default::default() };
+        stage.hear(member, ToMember::Forward { update, guaranteed: true });
+        entry
+    };
+    (0..1000).for_each(|_| drop(forward(1)));
+    let timed = forward(2);
+    stage.run_for(MOMENT);
+    assert!(stage.said().any(|message| {
+        matches!(message, ToMember::Propose { parcel, .. } if parcel.block.batch.entries.contains(&timed))
+    }));
 }

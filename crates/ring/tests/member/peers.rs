@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use keel_proof::map::MemoryNodes;
 use keel_proof::{Administrators, Block, Claim, Directory, Entry, Epoch, Founding, Hash, Head, Member, Op};
-use keel_proof::{Command, Mandate, Order, SiteId, Time, Verifier, View};
+use keel_proof::{Command, Mandate, Order, Seating, SiteId, Sitter, Time, Verifier, View};
 use keel_proof::{Phase, Quorum, Request, RingId, RingPlan, Role, Seal, SecretKey, Server, ServerId, Site};
 use keel_rules::{Executed, Rules};
 use keel_wire::ring::{NewView, Parcel, ToMember, ViewChange, Vote};
@@ -14,9 +14,10 @@ use keel_wire::ring::{NewView, Parcel, ToMember, ViewChange, Vote};
 pub const RING: RingId = RingId::CATALOG;
 pub const DAWN: Time = Time(1_800_000_000_000_000);
 
-/// Server `n` leads view `n`. There is one more server, a secondary.
+/// Server `n` leads view `n`. There are two more servers: a secondary, and a primary with no seat.
 pub const MEMBERS: u32 = 4;
-pub const SECONDARY: u32 = MEMBERS;
+pub const SECONDARY: u32 = 4;
+pub const SPARE: u32 = 5;
 
 pub type Lock = Option<Arc<Quorum>>;
 
@@ -70,7 +71,7 @@ fn founding() -> Founding {
                 round_trips_ms: round_trips_ms.clone(),
             })
             .collect(),
-        servers: (0..=SECONDARY).map(server).collect(),
+        servers: (0..=SPARE).map(server).collect(),
         rings: vec![RingPlan { ring: RING, members: (0..MEMBERS).map(member).collect() }],
     }
 }
@@ -117,11 +118,24 @@ impl Peers {
         Some(Parcel { contents: vec![Default::default(); block.batch.entries.len()], block })
     }
 
-    /// The administrators' order to vote no more in the first epoch.
+    /// To vote no more in the first epoch.
     pub fn fence(&self) -> Mandate {
+        self.mandate(Command::Fence { ring: RING, epoch: Epoch(0) })
+    }
+
+    /// For the spare to take the seat at its site.
+    pub fn seating(&self) -> Mandate {
+        let sitter = |id| {
+            let Server { id, site, identity, .. } = self.rules.directory.servers[&ServerId(id)];
+            Sitter { server: id, site, identity }
+        };
+        let (from, to) = (self.rules.committee.servers().collect(), [0, SPARE, 2, 3].map(sitter).into());
+        self.mandate(Command::Seat(Seating { ring: RING, from, to, expires: Time(u64::MAX) }))
+    }
+
+    fn mandate(&self, command: Command) -> Mandate {
         let directory = &self.rules.directory;
-        let order = Order::new(directory.cluster, Command::Fence { ring: RING, epoch: Epoch(0) });
-        let order = order.signed_by(&key("administrator", 0));
+        let order = Order::new(directory.cluster, command).signed_by(&key("administrator", 0));
         Mandate { charter: directory.founding.charter(), rotations: Vec::new(), order }
     }
 

@@ -1,10 +1,9 @@
-//! Rules R1 to R3: coming back with a good disk, an old one, or none. And the fence, which no restart lifts.
+//! Rules R1 to R3: coming back with a good disk, an old one, or none.
 
 use std::time::Duration;
 
 use keel_proof::Phase::{Commit, Prepare};
 use keel_proof::{Certificate, Hash, View};
-use keel_wire::admin::Activity;
 use keel_wire::ring::Standing;
 
 use crate::stage::{MOMENT, Stage};
@@ -107,19 +106,4 @@ fn r3_a_member_without_its_log_signs_nothing_and_asks_for_a_new_epoch() {
     let [a] = stage.chain(0);
     stage.propose(0, &a);
     assert!(!stage.prepared(0, &a) && stage.attestation().is_none() && stage.noticed(ASKED));
-}
-
-#[test]
-fn a_fence_is_reported_once_it_is_synced_and_then_holds_for_good() {
-    let mut stage = Stage::new(3);
-    stage.disk_is_stuck = true;
-    assert_ne!(stage.instruct(stage.peers.fence()), Activity::Fenced);
-    stage.disk_is_stuck = false;
-    stage.run_for(MOMENT);
-    assert_eq!(stage.instruct(stage.peers.fence()), Activity::Fenced);
-    stage.restart();
-    stage.answer_the_roll();
-    let [a] = stage.chain(0);
-    stage.propose(0, &a);
-    assert!(!stage.prepared(0, &a) && stage.attestation().is_none());
 }

@@ -100,7 +100,7 @@ impl Stage {
             log,
             me,
         };
-        stage.run_for(STEP);
+        stage.run_for(STEP * 2);
         stage.answer_the_roll();
         stage
     }
@@ -137,7 +137,7 @@ impl Stage {
         self.receive(from, ToRing::Member { ring: RING, epoch: Epoch(0), message });
     }
 
-    fn handle(&mut self, input: Input) {
+    pub fn handle(&mut self, input: Input) {
         let mut inputs = vec![input];
         while !inputs.is_empty() {
             let mut out = Vec::new();

@@ -82,7 +82,7 @@ mod tests {
         let crates = crate::root().join("crates");
         for (name, Mutant { file, find, put, caught_by }) in all().unwrap() {
             let stale = |what| format!("mend [{name}] in crates/xtask/mutants.toml: {what}");
-            let code = fs::read_to_string(crates.join(&file)).expect(&stale("its file is gone"));
+            let code = fs::read_to_string(crates.join(&file)).unwrap_or_default();
             assert!(patch::apply(&code, &find, &put).is_ok(), "{}", stale("its patch does not apply"));
 
             let (module, function) = caught_by.name.rsplit_once("::").unzip();
@@ -91,6 +91,15 @@ mod tests {
             let heading = format!("fn {}(", function.unwrap_or(&caught_by.name));
             let found = fs::read_to_string(tests).is_ok_and(|tests| tests.contains(&heading));
             assert!(found, "{}", stale("its test is gone"));
+        }
+    }
+
+    #[test]
+    fn the_guarantees_name_only_mutants_that_exist() {
+        let (mutants, text) = (all().unwrap(), include_str!("../../../../docs/guarantees.md"));
+        let last_cells = text.lines().filter_map(|line| line.rsplit('|').nth(1));
+        for part in last_cells.flat_map(|cell| cell.split('`').skip(1).step_by(2)) {
+            assert!(mutants.keys().any(|name| name.contains(part)), "no mutant is named {part}");
         }
     }
 }

@@ -20,8 +20,7 @@ impl Scratch {
         let copy = root().join("target/mutants");
         fs::create_dir_all(&copy)?;
         for name in COPIED {
-            mirror(&root().join(name), &copy.join(name))
-                .with_context(|| format!("cannot copy {name}"))?;
+            mirror(&root().join(name), &copy.join(name)).with_context(|| format!("cannot copy {name}"))?;
         }
         Ok(Self(copy))
     }
@@ -37,7 +36,8 @@ impl Scratch {
 
     /// A test that does not build or does not exist is an error, and has caught nothing.
     pub fn passes(&self, Test { package, target, name }: &Test) -> anyhow::Result<bool> {
-        let output = cargo_command().current_dir(&self.0)
+        let output = cargo_command()
+            .current_dir(&self.0)
             .args(["test", "--package", &format!("keel-{package}"), "--test", target, "--", "--exact", name])
             .env("CARGO_TARGET_DIR", self.0.join("target"))
             .envs([("CARGO_PROFILE_DEV_OPT_LEVEL", "0"), ("CARGO_PROFILE_DEV_DEBUG", "false")])

@@ -1,0 +1,48 @@
+//! The administrators' mandates: taking a seat, and being fenced.
+
+use std::time::Duration;
+
+use keel_machine::{Event, Input};
+use keel_proof::{Certificate, Phase};
+use keel_wire::admin::{Activity, Stocktaking};
+use keel_wire::ring::Standing;
+
+use crate::peers::{RING, SPARE};
+use crate::stage::{MOMENT, Stage};
+
+/// Whether the spare asks for its seat, with a state of this age and this many versions incomplete.
+fn asks_to_join(age: Duration, lacking: u64) -> bool {
+    let mut stage = Stage::new(SPARE);
+    let [head] = stage.chain(0);
+    stage.run_for(age);
+    stage.instruct(stage.peers.seating());
+    let certificate = Some(Certificate(stage.peers.quorum(&[0, 1, 2], Phase::Commit, 0, &head)));
+    stage.answer(&[0], Standing { certificate, ..stage.standing() });
+    stage.run_for(MOMENT);
+    assert_eq!(stage.final_head(), Some(head));
+    stage.handle(Input::Event(Event::Counted(RING, Some(Stocktaking { bytes: 0, lacking }))));
+    stage.run_for(Duration::from_secs(2));
+    stage.noticed("asked to join")
+}
+
+#[test]
+fn m1_a_joiner_asks_for_its_seat_only_with_a_recent_state_and_all_content() {
+    assert!(asks_to_join(Duration::ZERO, 0));
+    assert!(!asks_to_join(Duration::ZERO, 1));
+    assert!(!asks_to_join(Duration::from_secs(10), 0));
+}
+
+#[test]
+fn a_fence_is_reported_once_it_is_synced_and_then_holds_for_good() {
+    let mut stage = Stage::new(3);
+    stage.disk_is_stuck = true;
+    assert_ne!(stage.instruct(stage.peers.fence()), Activity::Fenced);
+    stage.disk_is_stuck = false;
+    stage.run_for(MOMENT);
+    assert_eq!(stage.instruct(stage.peers.fence()), Activity::Fenced);
+    stage.restart();
+    stage.answer_the_roll();
+    let [a] = stage.chain(0);
+    stage.propose(0, &a);
+    assert!(!stage.prepared(0, &a) && stage.attestation().is_none());
+}
