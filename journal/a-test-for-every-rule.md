@@ -9,7 +9,7 @@ one to have a test that fails without it, and a way to show that it does.
 |---|---|
 | Random storms alone | They had passed with all nine bugs of [the ring's review](bugs-found.md) in place. A storm's liars send only what someone thought of. |
 | A scenario in the simulator | Right for what spans servers: receipts, recoveries, stalls. To put one member in an exact spot, it must first steer all the others there. |
-| One real member, with the test as the other three | Chosen for the rules of voting, views and restarts. The test holds the others' keys, so any lock or fork is a line or two. 44 tests take about a second. |
+| One real member, with the test as the other three | Chosen for the rules of voting, views and restarts. The test holds the others' keys, so any lock or fork is a line or two. The tests take about a second in all. |
 
 Its weakness is that it shows a member obeying a rule, and not that the rules together are safe. That is left to the
 storms and to the argument in [changing-the-view.md](changing-the-view.md).
@@ -27,3 +27,7 @@ The first run took 298 s for 79 mutants, from an empty build folder on a crowded
   an earlier condition held the joiner back, and this one was never reached.
 
 Both tests had looked as if they covered their rule. The first is now stricter, and the second rule has a test of its own.
+
+A mutant also corrected us. We thought that three late leaders would excuse each other for good, but the test passed
+without the fix. The stalled leaders had complained of themselves, which counts as resigning, and a liar would not.
+With those complaints withheld, and seven leaders, the test fails as it should.

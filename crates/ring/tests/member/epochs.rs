@@ -1,13 +1,13 @@
-//! The administrators' mandates: taking a seat, and being fenced.
+//! Taking a seat, leaving one, and being fenced.
 
 use std::time::Duration;
 
 use keel_machine::{Event, Input};
-use keel_proof::{Certificate, Phase};
+use keel_proof::{Certificate, Head, Member, Phase, ServerId, Succession, View};
 use keel_wire::admin::{Activity, Stocktaking};
 use keel_wire::ring::Standing;
 
-use crate::peers::{RING, SPARE};
+use crate::peers::{RING, SPARE, key};
 use crate::stage::{MOMENT, Stage};
 
 /// Whether the spare asks for its seat, with a state of this age and this many versions incomplete.
@@ -30,6 +30,35 @@ fn m1_a_joiner_asks_for_its_seat_only_with_a_recent_state_and_all_content() {
     assert!(asks_to_join(Duration::ZERO, 0));
     assert!(!asks_to_join(Duration::ZERO, 1));
     assert!(!asks_to_join(Duration::from_secs(10), 0));
+}
+
+#[test]
+fn m2_a_leaver_keeps_its_data_and_its_key_until_the_next_epoch_has_certified_a_head() {
+    let mut stage = Stage::new(1);
+    let mut next = stage.peers.rules.committee.successor(View(0));
+    next.members[1] =
+        Member { server: ServerId(SPARE), voting: key("voting", SPARE).public(), ..next.members[1] };
+    let successors = vec![next.clone()];
+    let [head] = stage.chain(0);
+    let last = Head { handover: Some(Head::digest_of_successors(&successors)), ..head };
+    let certificate = Certificate(stage.peers.quorum(&[0, 2, 3], Phase::Commit, 0, &last));
+    let successions = vec![Succession::Handover { certificate: certificate.clone(), successors }];
+    // Only a key's record is of that length.
+    let has_first_key = |stage: &Stage| {
+        let newest = stage.log.iter().rfind(|record| record.len() == stage.log[0].len());
+        newest == stage.log.first()
+    };
+
+    stage.answer(&[0], Standing { successions, certificate: Some(certificate), ..stage.standing() });
+    stage.run_for(MOMENT);
+    assert!(stage.noticed("entered a new epoch") && !stage.noticed("left the ring") && has_first_key(&stage));
+
+    let first = Head { epoch: next.epoch, height: last.height.next(), handover: None, ..last };
+    stage.peers.rules.committee = next.into();
+    let certificate = Some(Certificate(stage.peers.quorum(&[0, 2, 3], Phase::Commit, 0, &first)));
+    stage.answer(&[0], Standing { certificate, ..stage.standing() });
+    stage.run_for(MOMENT);
+    assert!(stage.noticed("left the ring") && !has_first_key(&stage));
 }
 
 #[test]
