@@ -29,6 +29,23 @@ def test_buckets_are_projects(user, client, bucket):
         client.head_bucket(Bucket="nowhere")
 
 
+def test_a_bucket_that_is_deleted_or_made_anew_is_so_at_every_gateway(user, bucket):
+    with gateway(user) as (other,):
+        afar = Bucket(other.boto(), bucket.name)
+        afar.put("a")
+        with refused("BucketNotEmpty"):
+            bucket.delete_bucket()
+        bucket.delete_object(Key="a")
+        bucket.delete_bucket()
+        bucket.create_bucket()
+        afar.put("b")
+        assert bucket.keys() == ["b"]
+        bucket.delete_object(Key="b")
+        bucket.delete_bucket()
+        with refused("NoSuchBucket"):
+            afar.keys()
+
+
 @pytest.mark.parametrize("size", [0, 5, 64 * 1024 + 1, MIB, 3 * MIB + 7])
 def test_an_object_comes_back_whole_and_in_ranges(either_user, bucket, size):
     bucket, body = Bucket(either_user.boto(), bucket.name), noise(size)

@@ -1,6 +1,7 @@
 """Versioning, against a model of S3's rules."""
 
 import random
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -53,6 +54,7 @@ def test_deleting_the_newest_version_uncovers_the_one_before_as_it_was(user, buc
     before = bucket.head_object(Key="a")
     bucket.delete_object(Key="a", VersionId=bucket.put("a", b"mistake")["VersionId"])
     assert bucket.head_object(Key="a") | {"ResponseMetadata": 0} == before | {"ResponseMetadata": 0}
+    assert '"version":2' not in user.run("keel", "log", "--json", f"keel://{bucket.name}/a").decode()
     assert user.run("keel", "cat", f"keel://{bucket.name}/a") == noise(2 * MIB)
 
 
@@ -61,6 +63,9 @@ def test_a_bucket_can_be_emptied_page_by_page(bucket):
     for key in ["a", "a", "a", "a", "a", "d/b", "d/b"]:
         bucket.put(key)
     bucket.delete_object(Key="d/b")
+    bucket.delete_object(Key="a")
+    with refused("BucketNotEmpty"):
+        bucket.delete_bucket()
     assert bucket.list_object_versions(Delimiter="/")["CommonPrefixes"] == [{"Prefix": "d/"}]
     for page in bucket.client.get_paginator("list_object_versions").paginate(Bucket=bucket.name, MaxKeys=2):
         listed = page.get("Versions", []) + page.get("DeleteMarkers", [])
@@ -68,6 +73,15 @@ def test_a_bucket_can_be_emptied_page_by_page(bucket):
         assert "Errors" not in bucket.delete_objects(Delete={"Objects": doomed})
     assert versions(bucket) == []
     assert "CommonPrefixes" not in bucket.list_object_versions(Delimiter="/")
+    bucket.delete_bucket()
+
+
+def test_versions_of_one_key_can_be_deleted_at_once(bucket):
+    bucket.versioning("Enabled")
+    ids = [bucket.put("a", b"%d" % number)["VersionId"] for number in range(12)]
+    with ThreadPoolExecutor(8) as pool:
+        list(pool.map(lambda id: bucket.delete_object(Key="a", VersionId=id), reversed(ids[1:])))
+    assert (versions(bucket), bucket.get("a")) == ([("a", ids[0], False, True)], b"0")
 
 
 @pytest.mark.parametrize("seed", range(3))

@@ -6,7 +6,7 @@ use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 use std::process::Stdio;
 
-use keel_client::{Pick, Recency, Staged, User};
+use keel_client::{Pick, Recency, Staged, User, WHOLE};
 use keel_proof::content::Content;
 use keel_proof::{Condition, Hash, Key, Metadata};
 use tokio::io::AsyncReadExt;
@@ -76,6 +76,13 @@ async fn only_new_bytes_move_and_each_member_keeps_them_once() {
     let (copy, before) = (Key::new(key.project, "copy"), moved(&user));
     save(&user, &copy, user.stage_copy(&key, content, &copy).await.unwrap()).await;
     assert!(moved(&user) - before < MIB / 4);
+
+    let (joined, before) = (Key::new(key.project, "joined"), moved(&user));
+    let ranges = [(content, 9 * MIB as u64..u64::MAX), (content, 0..7 * MIB as u64)];
+    save(&user, &joined, user.stage_joined(&key, &ranges, &joined).await.unwrap()).await;
+    assert!(moved(&user) - before < 5 * MIB, "only the two chunks that are cut may go down and up");
+    let read = user.read(&joined, Pick::Latest, WHOLE, Recency::Fresh).await;
+    assert!(read.unwrap().bytes == [&edited[9 * MIB..], &edited[..7 * MIB]].concat());
 
     let range = 3 * MIB + 7..9 * MIB;
     let read = user.read(&copy, Pick::Latest, range.start as u64..range.end as u64, Recency::Fresh).await;

@@ -66,7 +66,7 @@ impl Client {
 
     /// Any copy of the catalog can show that a project exists. Only a fresh one can show that it does not.
     pub async fn project(&self, name: &str) -> Result<Project, Error> {
-        let mut found = lock(&self.0.records).project(name);
+        let mut found = self.known_project(name);
         for recency in [Recency::NEVER_BACKWARD, Recency::Fresh] {
             if found.is_none() {
                 found = self.look_up_project(name, recency).await?;
@@ -82,7 +82,12 @@ impl Client {
             let record = Record::from_metadata(&version.metadata);
             self.learn(Records(BTreeMap::from([(key.path, (version.number, record))])));
         }
-        Ok(lock(&self.0.records).project(name))
+        Ok(self.known_project(name))
+    }
+
+    /// What the name stood for when it was last looked up.
+    pub fn known_project(&self, name: &str) -> Option<Project> {
+        lock(&self.0.records).project(name)
     }
 
     pub async fn projects(&self, recency: Recency) -> Result<Vec<Project>, Error> {

@@ -57,16 +57,14 @@ pub async fn create_bucket(
 ) -> Reply<CreateBucketOutput> {
     let CreateBucketInput { bucket: name, create_bucket_configuration: wishes, .. } = request.input;
     let (user, client) = (&account.user, account.user.client());
-    match client.project(&name).await {
-        Ok(project) => match user.right(project.id, Recency::Fresh).await? {
+    if let Some(project) = client.look_up_project(&name, Recency::Fresh).await? {
+        match user.right(project.id, Recency::Fresh).await? {
             // Tools create the bucket before they write to it, and take any other error as fatal.
             Some(_) => fail!(BucketAlreadyOwnedByYou, "the project exists, and you are a member"),
             None if project.owner != user.key() => fail!(BucketAlreadyExists, "the name is taken"),
             // Its creation was cut short.
             None => {}
-        },
-        Err(Error::NotFound(_)) => {}
-        Err(error) => return Err(error.into()),
+        }
     }
     let directory = client.directory();
     let location = wishes.and_then(|wishes| wishes.location_constraint);
@@ -77,6 +75,24 @@ pub async fn create_bucket(
         created => created?,
     };
     Ok(S3Response::new(CreateBucketOutput { location: Some(format!("/{name}")) }))
+}
+
+/// The project goes, with the old versions that Keel had kept of a bucket that was never versioned.
+pub async fn delete_bucket(
+    account: &Account,
+    request: S3Request<DeleteBucketInput>,
+) -> Reply<DeleteBucketOutput> {
+    let mut bucket = account.bucket(&request.input.bucket).await?;
+    bucket.recency = Recency::Fresh;
+    // Without a right there is nothing to look at, but there may be a removal to finish.
+    if account.user.right(bucket.project, Recency::Fresh).await?.is_some()
+        && bucket.timeline(Recency::Fresh).await?.now() != Versioning::Never
+        && bucket.shows_versions("").await?
+    {
+        fail!(BucketNotEmpty, "delete every version and delete marker first");
+    }
+    account.user.remove_project(&request.input.bucket).await?;
+    Ok(S3Response::new(Default::default()))
 }
 
 pub async fn head_bucket(account: &Account, request: S3Request<HeadBucketInput>) -> Reply<HeadBucketOutput> {

@@ -8,6 +8,7 @@ mod delete;
 mod get;
 mod list;
 mod multipart;
+mod named;
 mod put;
 mod show;
 mod unfinished;
@@ -21,6 +22,7 @@ use s3s::{S3, S3Request, S3Response, S3Result, s3_error};
 use crate::bucket::Account;
 use crate::failure::Result;
 pub use backlog::Backlog;
+use named::Named;
 
 type Reply<T> = Result<S3Response<T>>;
 
@@ -43,7 +45,8 @@ macro_rules! operations {
         #[async_trait::async_trait]
         impl S3 for Api {
             $(async fn $name(&self, request: S3Request<$input>) -> S3Result<S3Response<$output>> {
-                $module::$name(self.account(&request)?, request).await.map_err(|failure| failure.0)
+                let (account, names) = (self.account(&request)?, Named::by(&request));
+                names.recheck_if_denied(account, $module::$name(account, request)).await.map_err(|failure| failure.0)
             })*
         }
     };
@@ -52,6 +55,7 @@ macro_rules! operations {
 operations! {
     buckets::list_buckets(ListBucketsInput) -> ListBucketsOutput;
     buckets::create_bucket(CreateBucketInput) -> CreateBucketOutput;
+    buckets::delete_bucket(DeleteBucketInput) -> DeleteBucketOutput;
     buckets::head_bucket(HeadBucketInput) -> HeadBucketOutput;
     buckets::get_bucket_location(GetBucketLocationInput) -> GetBucketLocationOutput;
     buckets::get_bucket_versioning(GetBucketVersioningInput) -> GetBucketVersioningOutput;

@@ -116,17 +116,8 @@ impl Page {
     /// A folder whose files have no versions left to show is not shown either.
     async fn add_folder(&mut self, mut bucket: Bucket<'_>, path: &str) -> Result<()> {
         bucket.recency = Recency::NEVER_BACKWARD;
-        let mut files = Listing::new(bucket, bucket.key(path)?, "");
-        (files.deleted, files.wanted) = (true, 1);
-        while let Some(Listed::File { version, .. }) = files.next().await? {
-            let timeline = bucket.timeline_until(version.time).await?;
-            if Object::of(version, &timeline).is_some() {
-                if self.take_room(path, None) {
-                    self.folders.push(self.names.folder(path));
-                }
-                break;
-            }
-            files.wanted = u32::MAX;
+        if bucket.shows_versions(path).await? && self.take_room(path, None) {
+            self.folders.push(self.names.folder(path));
         }
         Ok(())
     }

@@ -9,7 +9,7 @@
 use std::time::Duration;
 
 use http::HeaderMap;
-use keel_client::{Error, Pick, Prepared, Recency, Staged};
+use keel_client::{Certified, Error, Pick, Prepared, Recency, Staged};
 use keel_proof::limits::REQUEST_LIFETIME;
 use keel_proof::{Condition, Hash, Key, Op, Outcome, Time, Version, VersionNumber};
 use s3s::s3_error;
@@ -23,7 +23,7 @@ pub(super) const ROUNDS: usize = 16;
 /// How soon an update is stamped, as a rule.
 const USUAL_SAVE: Duration = Duration::from_millis(200);
 
-const TOKEN: &str = "s3.token";
+pub(super) const TOKEN: &str = "s3.token";
 
 /// How far back a retry looks. SDKs give up much sooner.
 const RETRIES_END: Duration = Duration::from_secs(3600);
@@ -85,6 +85,13 @@ pub(super) fn contended() -> Failure {
     s3_error!(ConditionalRequestConflict, "other writers kept changing the object; try again").into()
 }
 
+pub(super) fn done_or_absent(outcome: &Certified<Outcome>) -> Result<()> {
+    match outcome.value {
+        Outcome::Absent(_) => Ok(()),
+        _ => Ok(outcome.saved().map(drop)?),
+    }
+}
+
 impl Bucket<'_> {
     pub async fn write(
         &self,
@@ -114,8 +121,11 @@ impl Bucket<'_> {
         let Some(number) = made else { return Ok(Written { id: None, time }) };
         // The head that proves an outcome may be later than the one that made it.
         if timeline.has_changed_since(time - REQUEST_LIFETIME) {
-            let version = self.user.stat(key, Pick::Version(number), Recency::NEVER_BACKWARD).await?.value;
-            time = version.map_or(time, |version| version.time);
+            match self.user.stat(key, Pick::Version(number), Recency::NEVER_BACKWARD).await {
+                Ok(version) => time = version.value.map_or(time, |version| version.time),
+                Err(Error::Gone(_)) => {}
+                Err(error) => return Err(error.into()),
+            }
         }
         Ok(Written::of(number, time, &timeline))
     }

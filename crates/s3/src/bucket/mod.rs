@@ -5,6 +5,7 @@
 
 mod commit;
 mod conditions;
+mod erase;
 mod labels;
 mod listing;
 mod stack;

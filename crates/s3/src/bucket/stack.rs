@@ -11,16 +11,15 @@ use std::fmt;
 use std::str::FromStr;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use keel_client::{Pick, Recency};
+use keel_client::Recency;
 use keel_proof::content::Content;
 use keel_proof::limits::PAGE_ITEMS;
-use keel_proof::{Condition, Key, Outcome, PublicKey, Right, Time, Version, VersionNumber, encode};
+use keel_proof::{Key, Listed, PublicKey, Time, Version, VersionNumber};
 
-use super::commit::{ROUNDS, contended};
-use super::{Bucket, Change, Labels, Timeline, Versioning};
+use super::{Bucket, Labels, Listing, Timeline, Versioning};
 use crate::failure::{Failure, Result, fail};
 
-const RESTATES: &str = "s3.restates";
+pub(super) const RESTATES: &str = "s3.restates";
 
 /// Most readers of a history want only its top.
 const FIRST_PAGE: u32 = 16;
@@ -43,12 +42,12 @@ pub struct Object {
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
-struct Restatement {
+pub(super) struct Restatement {
     /// The version that this is a label of. On a copy of the metadata, it means nothing.
-    number: VersionNumber,
-    hides: VersionId,
+    pub number: VersionNumber,
+    pub hides: VersionId,
     /// The id and time of what is now on top, if anything is left.
-    shows: Option<(VersionId, Time)>,
+    pub shows: Option<(VersionId, Time)>,
 }
 
 /// Walks down a file's history.
@@ -95,7 +94,7 @@ impl Object {
 }
 
 impl Restatement {
-    fn of(version: &Version) -> Option<Self> {
+    pub fn of(version: &Version) -> Option<Self> {
         borsh::from_slice(version.metadata.get(RESTATES)?)
             .ok()
             .filter(|this: &Self| this.number == version.number)
@@ -184,46 +183,17 @@ impl<'a> Bucket<'a> {
         Stack { history: self.history(key, latest), timeline, spent: BTreeSet::new() }
     }
 
-    /// Deletes one version for good, and returns it if there was one. As in Keel, only an owner may.
-    pub async fn erase(&self, key: &Key, id: VersionId) -> Result<Option<Object>> {
-        self.require(Right::Own).await?;
-        for _ in 0..ROUNDS {
-            let Some(latest) = self.user.stat(key, Pick::Latest, Recency::Fresh).await?.value else {
-                return Ok(None);
-            };
-            let (number, timeline) = (latest.number, self.timeline_until(latest.time).await?);
-            let mut stack = self.stack(key, latest, &timeline);
-            let (erased, top) = match stack.next().await? {
-                Some(top) if top.id == id => (Some(top), stack.next().await?),
-                top => (stack.find(id).await?, top),
-            };
-            if erased.is_none() || self.restate(key, number, id, top).await? {
-                return Ok(erased);
+    /// Whether S3 shows any version or delete marker under a prefix.
+    pub async fn shows_versions(&self, prefix: &str) -> Result<bool> {
+        let mut files = Listing::new(*self, self.key(prefix)?, "");
+        (files.deleted, files.wanted) = (true, 1);
+        while let Some(Listed::File { version, .. }) = files.next().await? {
+            let timeline = self.timeline_until(version.time).await?;
+            if Object::of(version, &timeline).is_some() {
+                return Ok(true);
             }
+            files.wanted = u32::MAX;
         }
-        Err(contended())
-    }
-
-    /// False if `latest` is no longer the latest version.
-    async fn restate(
-        &self,
-        key: &Key,
-        latest: VersionNumber,
-        hides: VersionId,
-        top: Option<Object>,
-    ) -> Result<bool> {
-        let shows = top.as_ref().map(|top| (top.id, top.time));
-        let (content, mut labels) = top.map(|top| (top.content, top.labels)).unwrap_or_default();
-        labels.set(RESTATES, encode(&Restatement { number: latest.next(), hides, shows }));
-        let change = match content {
-            Some(content) => Change::Save(self.user.stage_copy(key, content, key).await?),
-            None => Change::Delete { again: true },
-        };
-        let outcome =
-            self.user.submit(&self.sign(key, &change, Condition::Version(latest), &labels)?).await?;
-        match outcome.value {
-            Outcome::Conflict { .. } => Ok(false),
-            _ => Ok(outcome.saved().map(|_| true)?),
-        }
+        Ok(false)
     }
 }

@@ -7,8 +7,9 @@ use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use keel_client::{Pick, Recency, Staged};
 use keel_proof::content::Content;
-use keel_proof::{Condition, Key, Listed, Outcome, PublicKey, Time, Version};
+use keel_proof::{Condition, Key, Listed, PublicKey, Time, Version};
 
+use super::commit::done_or_absent;
 use super::{Bucket, Labels, Listing};
 use crate::checksum::Algorithm;
 use crate::failure::{Result, fail};
@@ -152,10 +153,7 @@ impl<'a> Bucket<'a> {
     }
 
     async fn discard(&self, key: Key) -> Result<()> {
-        match self.user.delete(&key, Condition::Always).await? {
-            outcome if matches!(outcome.value, Outcome::Absent(_)) => Ok(()),
-            outcome => Ok(outcome.saved().map(drop)?),
-        }
+        done_or_absent(&self.user.delete(&key, Condition::Always).await?)
     }
 
     fn upload_key(&self, id: &str) -> Key {

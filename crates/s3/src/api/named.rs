@@ -1,0 +1,47 @@
+//! The client remembers which project a name stands for. If that project has been removed, its ring denies
+//! everyone, so a denial is the time to ask the catalog again.
+
+use keel_client::Recency;
+use s3s::{S3ErrorCode, S3Request};
+
+use crate::bucket::Account;
+use crate::failure::{Result, fail};
+
+/// The bucket of a request, and that of its source if it is a copy.
+pub struct Named([Option<String>; 2]);
+
+impl Named {
+    pub fn by<T>(request: &S3Request<T>) -> Self {
+        let source = request.headers.get("x-amz-copy-source").and_then(|source| source.to_str().ok());
+        let bucket = |path: &str| path.split('/').find(|part| !part.is_empty()).map(str::to_owned);
+        Self([bucket(request.uri.path()), source.and_then(bucket)])
+    }
+
+    pub async fn recheck_if_denied<T>(
+        self,
+        account: &Account,
+        operation: impl Future<Output = Result<T>>,
+    ) -> Result<T> {
+        let client = account.user.client();
+        let known = self.0.map(|name| client.known_project(&name?));
+        let failure = match operation.await {
+            Err(failure)
+                if matches!(failure.0.code(), S3ErrorCode::AccessDenied | S3ErrorCode::NoSuchBucket) =>
+            {
+                failure
+            }
+            result => return result,
+        };
+        for known in known.into_iter().flatten() {
+            match client.look_up_project(&known.name, Recency::Fresh).await {
+                Ok(None) => fail!(NoSuchBucket, "the project {} has been removed", known.name),
+                // The body is spent, so it is for the SDK to send it again.
+                Ok(Some(now)) if now.id != known.id => {
+                    fail!(ServiceUnavailable, "the project was made anew; try again")
+                }
+                Ok(Some(_)) | Err(_) => {}
+            }
+        }
+        Err(failure)
+    }
+}
