@@ -132,3 +132,22 @@ The storms had missed all of them, since no planned attack sends just these mess
 - **Cause.** The ring part repeats `Behind` until it is answered, and a repeat crossed the answer.
 - **Fix.** The tree ignores a `Behind` for 200 ms after a `Copied` (25cdff8).
 - **Test.** `a_wiped_member_copies_the_state_and_all_content_across_a_handover` in `crates/tree/tests/tree/copying.rs`.
+
+## Leavers deleted a file that their successors did not have yet
+
+- **Symptom.** In about 1 storm of 2,000, a large file that had been saved was left on fewer than 2f+1 disks. With two
+  seats moved at f = 1, the only copy could be a liar's.
+- **Cause.** A joiner takes stock before it asks for its seat. A file saved after that rests on the old members'
+  receipts, and the joiner fetches it in the background. The leavers deleted their copies at the new epoch's first
+  certificate.
+- **Fix.** Members take stock again when someone leaves, and say so in their pulses. A leaver deletes only once 2f+1
+  have, and until then is asked for chunks that no member has.
+- **Test.** `leavers_keep_a_recent_file_until_their_successors_have_fetched_it` in `crates/sim/tests/seats.rs`.
+
+## A leader kept a member behind for ever by feeding it a fork
+
+- **Symptom.** In 1 storm of 3,000, an honest member never caught up after a restart.
+- **Cause.** A member does not fetch blocks while the leader's proposals keep coming. The leader's twin kept proposing
+  on a fork.
+- **Fix.** Proposals stamped later than a certificate that they did not reach no longer put off the fetch.
+- **Test.** The storms, which demand that every honest member is fit to vote again.

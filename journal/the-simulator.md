@@ -11,8 +11,6 @@ of checkpoints, and every signature. Messages are passed as values, so framing a
 packs and the index, which have tests of their own on real files. The simulated disk keeps only what the `Disk`
 trait promises: one part's sync does not cover another's chunk, and any unsynced sector of the log may revert.
 
-Every primary sits in every ring, so a storm's handovers change keys and not members.
-
 ## Fitting in the time
 
 A seed takes about 0.2 s (60 seeds in 11.7 CPU-seconds, on a busy machine), and some 40% of that is Ed25519. All
@@ -55,7 +53,7 @@ disks can lag. For the other, we added a checker of chains, and it still caught 
 attacker ever offered a member a second chain that it could execute. Twins that swap audiences while agreement
 is stalled do, in 7 seeds of 600.
 
-## Two checks that were wrong
+## Three checks that were wrong
 
 We first demanded that every honest member vote after a storm, and 1 seed in 125 failed. In those we read, a
 lying leader was keeping its proposals from f members, which Keel tolerates: they fetch the blocks and stay
@@ -66,3 +64,6 @@ A listing that omits a file says that its latest version is a delete. We took a 
 on its way to be at most one past the last version that anyone had seen. In 1 seed of 12,000 it was two past,
 and a true listing was called stale. Such a delete now sets no bound. Otherwise the bound is the last delete
 that is known, which is tighter than it was.
+
+We counted the copies of an empty file too. A member that copies a state stores no chunk for one, and a read
+needs none, so they are no longer counted.

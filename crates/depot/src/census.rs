@@ -10,7 +10,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use keel_machine::{Action, Event, Instant, Notice, Part, Snapshot, Write};
+use keel_machine::{Action, Event, Instant, Notice, Part, Snapshot, Ticket, Write};
 use keel_proof::content::ChunkId;
 use keel_proof::limits::INLINE_BYTES;
 use keel_proof::state::Bookmark;
@@ -31,6 +31,8 @@ pub struct Census {
     due: BTreeMap<RingId, Instant>,
     /// One ring at a time.
     pass: Option<Pass>,
+    /// What passes found. It is told once what they fetched is synced.
+    unsynced: BTreeMap<RingId, (Ticket, Stocktaking)>,
     next_tick: Instant,
     salt: Hash,
     rest: Duration,
@@ -58,19 +60,26 @@ struct Needed {
 
 impl Census {
     pub fn new(salt: Hash, rest: Duration) -> Self {
-        Self { due: BTreeMap::new(), pass: None, next_tick: Instant::default(), salt, rest }
+        Self {
+            due: BTreeMap::new(),
+            pass: None,
+            unsynced: BTreeMap::new(),
+            next_tick: Instant::default(),
+            salt,
+            rest,
+        }
     }
 
     /// For a ring with versions that we were never told of: a pass under way may have gone past them.
     pub fn start_over(&mut self, now: Instant, ring: RingId, out: &mut Vec<Action>) {
-        out.push(Action::Tell(Part::Ring, Event::Counted(ring, None)));
+        self.retract(ring, out);
         self.pass.take_if(|pass| pass.ring == ring);
         self.schedule(ring, now + SOON);
     }
 
     /// For a ring in which some content could not be had, nor so leased.
     pub fn retry(&mut self, now: Instant, ring: RingId, out: &mut Vec<Action>) {
-        out.push(Action::Tell(Part::Ring, Event::Counted(ring, None)));
+        self.retract(ring, out);
         if let Some(pass) = self.pass.as_mut().filter(|pass| pass.ring == ring) {
             pass.found.lacking += 1;
         }
@@ -86,7 +95,7 @@ impl Census {
         let Some(snapshot) = yard.seats.get(pass.ring).cloned() else { return };
         let (counting, whole) = (pass.count(now, &snapshot, yard, out), pass.found.lacking == 0);
         if !counting && pass.swept_to.is_none() {
-            out.push(Action::Tell(Part::Ring, Event::Counted(pass.ring, Some(pass.found))));
+            self.unsynced.insert(pass.ring, (yard.shelf.sync(out), pass.found));
         }
         if counting || (whole && pass.sweep(&snapshot, yard, out)) {
             self.pass = Some(pass);
@@ -95,11 +104,22 @@ impl Census {
         }
     }
 
+    pub fn on_synced(&mut self, synced: Ticket, out: &mut Vec<Action>) {
+        for (ring, (_, found)) in self.unsynced.extract_if(.., |_, (ticket, _)| *ticket <= synced) {
+            out.push(Action::Tell(Part::Ring, Event::Counted(ring, Some(found))));
+        }
+    }
+
     pub fn deadline(&self) -> Option<Instant> {
         match self.pass {
             Some(_) => Some(self.next_tick),
             None => self.due.values().min().map(|due| self.next_tick.max(*due)),
         }
+    }
+
+    fn retract(&mut self, ring: RingId, out: &mut Vec<Action>) {
+        self.unsynced.remove(&ring);
+        out.push(Action::Tell(Part::Ring, Event::Counted(ring, None)));
     }
 
     fn schedule(&mut self, ring: RingId, at: Instant) {
@@ -116,7 +136,10 @@ impl Census {
             bookmark: Some(Bookmark::default()),
             gatherings: VecDeque::new(),
             needed: Needed { salt: self.salt, pages: BTreeMap::new() },
-            found: Stocktaking::default(),
+            found: Stocktaking {
+                epoch: yard.seats.get(ring)?.lineage.committee().epoch,
+                ..Stocktaking::default()
+            },
             swept_to: None,
         })
     }

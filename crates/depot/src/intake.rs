@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use keel_machine::{Action, Event, Instant, Link, Part, Peer, Ticket};
 use keel_proof::content::{CHUNK_BYTES, ChunkId, Content};
-use keel_proof::{Blob, Hash, Invalid, PublicKey, ServerId};
+use keel_proof::{Blob, Hash, Invalid, PublicKey, RingId, ServerId};
 use keel_wire::depot::{OFFER_HASHES, Relay, Step, Uploader};
 use keel_wire::reply::{Declined, Reply};
 use keel_wire::{Message, Tag};
@@ -161,6 +161,11 @@ impl Intake {
         while let Some((_, stored)) = self.unsynced.pop_front_if(|(ticket, _)| *ticket <= synced) {
             out.push(Action::Tell(Part::Ring, stored));
         }
+    }
+
+    /// What is being synced for this ring is about to be deleted, so it earns no receipt.
+    pub fn leave(&mut self, left: RingId) {
+        self.unsynced.retain(|(_, stored)| !matches!(stored, Event::Stored { ring, .. } if *ring == left));
     }
 
     pub fn on_gone(&mut self, link: Link) {

@@ -96,6 +96,7 @@ impl Depot {
             Event::Behind { lineage, .. } => self.clearance.cancel(lineage.committee().ring),
             Event::Left(lineage) => {
                 self.yard.seats.leave(lineage.committee().ring);
+                self.intake.leave(lineage.committee().ring);
                 self.clearance.begin(lineage.committee());
             }
             Event::Copied(_) | Event::Stored { .. } | Event::Counted(..) | Event::Stop => {}
@@ -114,7 +115,10 @@ impl Machine for Depot {
                 self.yard.on_transfer(now, from, ring, chunk, message, out);
             }
             Input::Event(event) => self.on_event(now, event, out),
-            Input::Synced(ticket) => self.intake.on_synced(ticket, out),
+            Input::Synced(ticket) => {
+                self.intake.on_synced(ticket, out);
+                self.census.on_synced(ticket, out);
+            }
             Input::Gone(link) => self.intake.on_gone(link),
             Input::Message(..) | Input::Checkpointed(_) | Input::Signed(_) => {}
         }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use keel_machine::{Context, Link, Snapshot};
-use keel_proof::{Block, Directory, Invalid, ProjectId, PublicKey, Right, RingId, Role, ServerId};
+use keel_proof::{Block, Directory, Epoch, Invalid, ProjectId, PublicKey, Right, RingId, Role, ServerId};
 use keel_proof::{Time, Verifier};
 use keel_wire::depot::Uploader;
 use keel_wire::reply::Declined;
@@ -23,12 +23,16 @@ impl Seats {
         Self { me, directory, verifier, snapshots: BTreeMap::new() }
     }
 
-    /// False if some blocks before these were never told.
+    /// False if some blocks before these were never told, or if someone has left the ring. A leaver keeps
+    /// its copy until we have counted ours afresh.
     pub fn advance(&mut self, snapshot: Snapshot, blocks: &[Arc<Block>]) -> bool {
         let head = &snapshot.certificate.head;
         let follows = head.height.0.saturating_sub(blocks.len() as u64);
-        let last = self.snapshots.insert(head.ring, snapshot);
-        last.is_some_and(|last| last.certificate.head.height.0 == follows)
+        let committee = Arc::clone(snapshot.lineage.committee());
+        self.snapshots.insert(head.ring, snapshot).is_some_and(|last| {
+            let all_stay = last.lineage.committee().servers().all(|server| committee.member(server).is_ok());
+            all_stay && last.certificate.head.height.0 == follows
+        })
     }
 
     /// `None` before the ring's first head, and after this server has left it.
@@ -76,6 +80,21 @@ impl Seats {
             others.map(|member| (member.server, self.directory.delay(here, member.site) * 2)).collect();
         others.sort_by_key(|(server, round_trip)| (Some(*server) != first, *round_trip));
         others
+    }
+
+    /// Those who left when the members last changed. They may have the only good copy of a recent file.
+    pub fn leavers(&self, ring: RingId) -> Vec<(ServerId, Duration)> {
+        let Some(lineage) = self.get(ring).map(|snapshot| &snapshot.lineage) else { return Vec::new() };
+        let (now, Some(me)) = (lineage.committee(), self.directory.servers.get(&self.me)) else {
+            return Vec::new();
+        };
+        let earlier = (0..now.epoch.0).rev().filter_map(|epoch| lineage.committee_at(Epoch(epoch)));
+        let mut leavers = earlier.map(|then| {
+            let gone =
+                then.members.iter().filter(|it| it.server != self.me && now.member(it.server).is_err());
+            gone.map(|it| (it.server, self.directory.delay(me.site, it.site) * 2)).collect::<Vec<_>>()
+        });
+        leavers.find(|gone| !gone.is_empty()).unwrap_or_default()
     }
 
     /// The writer behind an upload. A right too new for us to have seen is declined, and the client asks again.

@@ -1,6 +1,6 @@
 //! What all the depot's work shares, and how chunks pass between members.
 //!
-//! A chunk is kept only after its hash is checked, and only for a project that both members keep.
+//! A chunk is kept only after its hash is checked, and only if it was asked for or is pushed by a fellow member.
 
 use std::time::Duration;
 
@@ -44,7 +44,7 @@ impl Yard {
 
     /// Fetches a chunk, from `source` if it will, unless it has come by `at`. False if too many are wanted.
     pub fn want(&mut self, at: Instant, ring: RingId, chunk: ChunkId, source: Option<ServerId>) -> bool {
-        let sources = self.seats.others(ring, source);
+        let sources = [self.seats.others(ring, source), self.seats.leavers(ring)].concat();
         self.fetcher.want(at, ring, chunk, sources, source.is_some())
     }
 
@@ -89,7 +89,8 @@ impl Yard {
                 self.serve(now, from, ring, chunk, wait, out);
             }
             Transfer::Want { .. } => out.push(transfer(from, ring, chunk, Transfer::Lack)),
-            _ if !self.seats.shares(from, ring, chunk.project) => {}
+            _ if !self.seats.may_fetch(from, ring, chunk.project) => {}
+            Transfer::Push { .. } if !self.seats.shares(from, ring, chunk.project) => {}
             Transfer::Lack => self.fetcher.refused(now, from, chunk, out),
             Transfer::Here(bytes) | Transfer::Push { bytes, .. } if !is_genuine(chunk, &bytes) => {
                 let (peer, why) = (Peer::Server(from), Invalid::Content);

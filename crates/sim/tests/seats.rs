@@ -441,3 +441,32 @@ fn a_rolling_restart_hands_leadership_over_first() {
         assert_eq!(sim.check(), Ok(()));
     }
 }
+
+/// Only the two leavers and a member that then fails have the file when the seats move.
+#[test]
+fn leavers_keep_a_recent_file_until_their_successors_have_fetched_it() {
+    let mut sim = cluster(1, [0, 3]);
+    let joiners = [sim.shape.spare(0), sim.shape.spare(1)].map(Node::Server);
+    let is_content = move |to, message: &Message| {
+        matches!(message, Message::Depot(_)) && (to == Node::Server(ServerId(2)) || joiners.contains(&to))
+    };
+    begin_replacing(&mut sim, servers([0, 3]));
+    // The joiners take stock, and their requests to join are held back until the file is saved.
+    sim.lose(move |from, to, message| {
+        is_content(to, message)
+            || joiners.contains(&from) && matches!(between_members(message), Some(ToMember::Forward { .. }))
+    });
+    sim.run_for(secs(10));
+    let latest = save(&mut sim, 1, LARGE);
+    sim.reconnect();
+    sim.lose(move |_, to, message| is_content(to, message));
+    assert!(sim.run_until(JOB, |sim| !sim.members(RING).contains(&ServerId(0))
+        && !sim.members(RING).contains(&ServerId(3))));
+    sim.run_for(secs(10));
+    assert_eq!(sim.check(), Ok(()));
+
+    sim.wipe(ServerId(1));
+    sim.reconnect();
+    assert!(sim.run_until(JOB, |sim| sim.holds_nothing_of(ServerId(0), sim.projects[0])));
+    audit(&mut sim, latest);
+}

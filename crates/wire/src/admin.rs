@@ -3,7 +3,9 @@
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use keel_proof::{Certificate, Evidence, Height, Mandate, PublicKey, Quorum, RingId, Succession, Time, View};
+use keel_proof::{
+    Certificate, Epoch, Evidence, Height, Mandate, PublicKey, Quorum, RingId, Succession, Time, View,
+};
 
 /// A mandate for one ring, with what the server may need to know first.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -42,6 +44,8 @@ pub struct SeatReport {
 /// What a member found when it last went through a ring's versions.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Stocktaking {
+    /// It met every version that was saved before this epoch.
+    pub epoch: Epoch,
     /// The sizes of all versions together, with those saved since.
     pub bytes: u64,
     /// The versions for which it could not get every chunk.

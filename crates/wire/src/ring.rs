@@ -138,6 +138,8 @@ pub struct Progress {
     pub certified: Height,
     /// Whether it is caught up and voting, and so fit to lead.
     pub fit: bool,
+    /// It has synced the content of every version that was saved before this epoch.
+    pub stocked: Option<Epoch>,
 }
 
 impl ToRing {

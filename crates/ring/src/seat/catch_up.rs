@@ -110,7 +110,9 @@ impl CatchUp {
 
     fn is_being_fed(&self, now: Instant) -> bool {
         let trails = |stamp| self.best.as_ref().is_some_and(|best| best.head.time.since(stamp) > FEEDING);
-        self.fed.is_some_and(|(at, stamp)| now.since(at) <= FEEDING && !trails(stamp))
+        // Proposals that went past our goal without reaching it are on a fork.
+        let forked = |stamp| self.goal.as_ref().is_some_and(|goal| goal.head.time < stamp);
+        self.fed.is_some_and(|(at, stamp)| now.since(at) <= FEEDING && !trails(stamp) && !forked(stamp))
     }
 
     pub fn is_copying(&self) -> bool {

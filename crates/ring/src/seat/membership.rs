@@ -4,11 +4,13 @@
 //!   the content of every version.
 //! - M2. A server that has no seat deletes the ring's data only on a recent certificate of the epoch that
 //!   left it out. Until then the ring may yet need a recovery, and this copy.
+//! - M3. It also waits until 2f+1 members have all the content from its time. Large files that were saved
+//!   just before the handover rest on the leavers' receipts, and the joiners have yet to fetch them.
 
 use std::time::Duration;
 
 use keel_machine::{Action, Event, Instant, Part, Write};
-use keel_proof::{Head, Mandate, Op, Outcome, RingId};
+use keel_proof::{Epoch, Head, Mandate, Op, Outcome, RingId};
 use keel_wire::admin::Stocktaking;
 use keel_wire::ring::ToMember;
 
@@ -106,7 +108,7 @@ impl Seat {
     pub(super) fn consider_departing(&mut self, step: &mut Step, certified: &Head) {
         let without_us = !self.wants_a_seat() && certified.epoch == self.term.committee.epoch;
         let recent = step.now.time.since(certified.time) <= LEAVER_LAG && certified.handover.is_none();
-        if self.membership.left || !without_us || !recent {
+        if self.membership.left || !without_us || !recent || !self.successors_are_stocked() {
             return;
         }
         step.rare(self.ring(), "left the ring");
@@ -120,6 +122,16 @@ impl Seat {
         }
         let tell = |part| Action::Tell(part, Event::Left(self.lineage.clone()));
         step.out.extend([Part::Tree, Part::Depot].map(tell));
+    }
+
+    /// Rule M3.
+    fn successors_are_stocked(&self) -> bool {
+        let committee = &self.term.committee;
+        let sat_in =
+            |epoch: &Epoch| self.lineage.committee_at(*epoch).is_some_and(|it| it.member(self.me).is_ok());
+        let Some(last) = (0..committee.epoch.0).map(Epoch).rfind(sat_in) else { return true };
+        committee.servers().filter(|server| self.peers.stocked(*server) > Some(last)).count()
+            >= committee.quorum()
     }
 
     /// Whether the ring has gone on without us, and we sat in it under the key that we still hold.

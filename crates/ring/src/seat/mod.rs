@@ -272,6 +272,7 @@ impl Seat {
             view: self.term.view(),
             certified: self.chain.height(),
             fit: self.may_vote(step) && !self.catch_up.is_copying() && !self.membership.stopping,
+            stocked: self.membership.stocktaking.filter(|found| found.lacking == 0).map(|found| found.epoch),
         }
     }
 

@@ -56,6 +56,10 @@ impl Peers {
         self.heard.get(&server).is_some_and(|heard| now.since(heard.at) <= SILENCE)
     }
 
+    pub fn stocked(&self, server: ServerId) -> Option<Epoch> {
+        self.heard.get(&server)?.latest.stocked
+    }
+
     pub fn last_fit(&self, server: ServerId) -> Option<Instant> {
         self.heard.get(&server)?.fit.map(|(_, last)| last)
     }

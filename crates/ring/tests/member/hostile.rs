@@ -48,7 +48,14 @@ fn a_leader_cannot_begin_the_next_epoch_in_a_view_of_its_choosing() {
 #[test]
 fn a_secondary_cannot_draw_a_members_inquiries() {
     let mut stage = Stage::new(3);
-    let boast = Progress { ring: RING, epoch: Epoch(9), view: View(0), certified: Height(9), fit: true };
+    let boast = Progress {
+        ring: RING,
+        epoch: Epoch(9),
+        view: View(0),
+        certified: Height(9),
+        fit: true,
+        stocked: None,
+    };
     stage.receive(SECONDARY, ToRing::Pulse(vec![boast]));
     stage.run_for(MOMENT);
     let liar = Peer::Server(ServerId(SECONDARY));

@@ -118,7 +118,8 @@ impl Stage {
         for _ in 0..time.div_duration_f64(STEP) as u32 {
             self.now = Now { instant: self.now.instant + STEP, time: self.now.time + STEP };
             let certified = self.claimed_height;
-            let progress = Progress { ring: RING, epoch: Epoch(0), view: View(0), certified, fit: true };
+            let progress =
+                Progress { ring: RING, epoch: Epoch(0), view: View(0), certified, fit: true, stocked: None };
             for other in self.others() {
                 self.receive(other, ToRing::Pulse(vec![progress]));
             }

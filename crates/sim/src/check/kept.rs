@@ -18,6 +18,8 @@ pub fn saved_chunks(history: &History, call: &Call) -> Vec<ChunkId> {
         return Vec::new();
     };
     let hashes = match signed.request().op {
+        // There are no bytes to keep, and a member that copies a state stores no chunk for them.
+        _ if bytes.is_empty() => Vec::new(),
         Op::Save { content, .. } if content.depth == 0 => vec![content.root],
         _ => split(bytes.clone()).1.iter().map(|chunk| chunk.hash).collect(),
     };
