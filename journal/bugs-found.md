@@ -151,3 +151,11 @@ The storms had missed all of them, since no planned attack sends just these mess
   on a fork.
 - **Fix.** Proposals stamped later than a certificate that they did not reach no longer put off the fetch.
 - **Test.** The storms, which demand that every honest member is fit to vote again.
+
+## A ring seated a key that its owner had not synced
+
+- **Symptom.** In 1 storm of 4,000, a ring with one faulty member and one joiner never had a quorum again.
+- **Cause.** A new voting key was logged, but nothing synced it before the first vote. The joiner asked for its seat
+  and was killed, and came back without the key that the ring had seated.
+- **Fix.** A new key is synced at once, and no epoch is asked for until it is.
+- **Test.** `a_new_key_outlives_a_crash_just_after_it_was_asked_for` in `crates/sim/tests/restarts.rs`.

@@ -236,6 +236,7 @@ impl Primary {
         let step = &mut self.shared.step(now, out);
         if self.key_is_new {
             step.log_key();
+            step.sealer.sync_key();
             step.rare(RingId::CATALOG, "started without a vote log");
         }
         self.seats.values().for_each(|seat| seat.log_lineage(step));

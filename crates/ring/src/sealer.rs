@@ -32,6 +32,8 @@ pub(crate) enum Audience {
 
 pub(crate) struct Sealer {
     key: SecretKey,
+    /// The sync that covers the key's record.
+    key_sync: Ticket,
     /// The last sync that was needed, that was asked for, and that is done.
     needed: Ticket,
     asked: Ticket,
@@ -46,6 +48,7 @@ impl Sealer {
     pub fn new(key: SecretKey) -> Self {
         Self {
             key,
+            key_sync: Ticket(0),
             needed: Ticket(0),
             asked: Ticket(0),
             done: Ticket(0),
@@ -58,6 +61,16 @@ impl Sealer {
 
     pub fn key(&self) -> &SecretKey {
         &self.key
+    }
+
+    /// A new key has just been logged.
+    pub fn sync_key(&mut self) {
+        self.key_sync = self.sync_soon();
+    }
+
+    /// Until then a crash would lose the key, so no ring may be asked to seat it.
+    pub fn key_is_synced(&self) -> bool {
+        self.is_synced(self.key_sync)
     }
 
     /// Signs nothing more with the old key, and releases nothing that it is signing now.

@@ -43,6 +43,7 @@ impl Step<'_> {
         let seed = Hash::of("keel/voting-key/1", &(self.context.entropy, self.sealer.key().public()));
         self.sealer.replace_key(SecretKey::from_seed(seed.0));
         self.log_key();
+        self.sealer.sync_key();
     }
 
     pub fn reply(&mut self, link: Link, tag: Tag, reply: Reply) {

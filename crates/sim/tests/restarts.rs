@@ -30,3 +30,16 @@ fn an_epoch_learnt_from_a_copied_state_outlives_that_state() {
         assert_eq!(sim.check(), Ok(()));
     }
 }
+
+#[test]
+fn a_new_key_outlives_a_crash_just_after_it_was_asked_for() {
+    for seed in 0..4 {
+        let (mut sim, server) = (Sim::new(seed, Shape::tolerating(1), Detail::Faults), ServerId(3));
+        sim.wipe(server);
+        sim.start(server);
+        assert!(sim.run_until(Duration::from_secs(20), |sim| sim.rare.contains_key("entered a new epoch")));
+        sim.cut_power(server);
+        start_and_vote(&mut sim, server);
+        assert_eq!(sim.rare["started without a vote log"], 1);
+    }
+}

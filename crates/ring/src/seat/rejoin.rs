@@ -283,6 +283,9 @@ impl Seat {
 
     /// Shows every member a request of this server's own, so that the leader is timed on it.
     pub(super) fn ask_for_epoch(&self, step: &mut Step, op: Op) {
+        if !step.sealer.key_is_synced() {
+            return;
+        }
         let request = Request {
             cluster: self.term.committee.cluster,
             author: step.context.identity.public(),

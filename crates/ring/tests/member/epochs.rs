@@ -20,7 +20,7 @@ fn asks_to_join(age: Duration, lacking: u64) -> bool {
     stage.answer(&[0], Standing { certificate, ..stage.standing() });
     stage.run_for(MOMENT);
     assert_eq!(stage.final_head(), Some(head));
-    stage.handle(Input::Event(Event::Counted(RING, Some(Stocktaking { bytes: 0, lacking }))));
+    stage.handle(Input::Event(Event::Counted(RING, Some(Stocktaking { lacking, ..Stocktaking::default() }))));
     stage.run_for(Duration::from_secs(2));
     stage.noticed("asked to join")
 }
