@@ -5,7 +5,7 @@ use std::time::Duration;
 use keel_machine::{Event, Input};
 use keel_proof::{Certificate, Head, Member, Phase, ServerId, Succession, View};
 use keel_wire::admin::{Activity, Stocktaking};
-use keel_wire::ring::Standing;
+use keel_wire::ring::{Progress, Standing, ToRing};
 
 use crate::peers::{RING, SPARE, key};
 use crate::stage::{MOMENT, Stage};
@@ -33,7 +33,7 @@ fn m1_a_joiner_asks_for_its_seat_only_with_a_recent_state_and_all_content() {
 }
 
 #[test]
-fn m2_a_leaver_keeps_its_data_and_its_key_until_the_next_epoch_has_certified_a_head() {
+fn m2_m3_a_leaver_keeps_its_data_and_key_until_the_next_epoch_has_a_head_and_all_content() {
     let mut stage = Stage::new(1);
     let mut next = stage.peers.rules.committee.successor(View(0));
     next.members[1] =
@@ -49,6 +49,16 @@ fn m2_a_leaver_keeps_its_data_and_its_key_until_the_next_epoch_has_certified_a_h
         newest == stage.log.first()
     };
 
+    let epoch = next.epoch;
+    let stocked = Progress {
+        ring: RING,
+        epoch,
+        view: View(0),
+        certified: last.height,
+        fit: true,
+        stocked: Some(epoch),
+    };
+    [0, 2, 3].into_iter().for_each(|member| stage.receive(member, ToRing::Pulse(vec![stocked])));
     stage.answer(&[0], Standing { successions, certificate: Some(certificate), ..stage.standing() });
     stage.run_for(MOMENT);
     assert!(stage.noticed("entered a new epoch") && !stage.noticed("left the ring") && has_first_key(&stage));
@@ -56,9 +66,12 @@ fn m2_a_leaver_keeps_its_data_and_its_key_until_the_next_epoch_has_certified_a_h
     let first = Head { epoch: next.epoch, height: last.height.next(), handover: None, ..last };
     stage.peers.rules.committee = next.into();
     let certificate = Some(Certificate(stage.peers.quorum(&[0, 2, 3], Phase::Commit, 0, &first)));
-    stage.answer(&[0], Standing { certificate, ..stage.standing() });
-    stage.run_for(MOMENT);
-    assert!(stage.noticed("left the ring") && !has_first_key(&stage));
+    for (members, leaves) in [(&[0, 2][..], false), (&[0, 2, 3], true)] {
+        members.iter().for_each(|member| stage.receive(*member, ToRing::Pulse(vec![stocked])));
+        stage.answer(&[0], Standing { certificate: certificate.clone(), ..stage.standing() });
+        stage.run_for(MOMENT);
+        assert_eq!((stage.noticed("left the ring"), has_first_key(&stage)), (leaves, !leaves));
+    }
 }
 
 #[test]
