@@ -89,17 +89,21 @@ impl<L: Line> Operator<L> {
         &self,
         authority: &dyn Authority,
         moves: &[Move],
-        progress: impl FnMut(&[Progress]),
+        mut progress: impl FnMut(&[Progress]),
     ) -> Result<(), Error> {
         let mandates = self.mandates(authority, moves.iter().map(|it| Command::Seat(it.seating.clone())))?;
-        let goal = |(Move { seating, bytes }, mandate): (&Move, Mandate)| Goal {
+        let goal = |(Move { seating, bytes, .. }, mandate): (&Move, &Mandate)| Goal {
             ring: seating.ring,
             members: seating.to.iter().map(|sitter| sitter.server).collect(),
             joiners: seating.joiners().map(|sitter| sitter.server).collect(),
             bytes: *bytes,
-            mandate: Some(mandate),
+            mandate: Some(mandate.clone()),
         };
-        self.see_through(&Vec::from_iter(moves.iter().zip(mandates).map(goal)), progress).await
+        for step in 0..=moves.iter().map(|planned| planned.step).max().unwrap_or(0) {
+            let due = moves.iter().zip(&mandates).filter(|(planned, _)| planned.step == step);
+            self.see_through(&Vec::from_iter(due.map(goal)), &mut progress).await?;
+        }
+        Ok(())
     }
 
     pub(crate) async fn see_through(

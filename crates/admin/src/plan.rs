@@ -22,9 +22,12 @@ const SEAT_WEIGHT: u64 = 1 << 30;
 /// Loads that differ by less than this share of the greater are even enough.
 const EVEN_ENOUGH: u64 = 10;
 
+/// One handover.
 #[derive(Clone, Debug)]
 pub struct Move {
     pub seating: Seating,
+    /// How many of its ring's moves come before it.
+    pub step: usize,
     /// What each joiner has to copy, by the members' word.
     pub bytes: u64,
 }
@@ -73,17 +76,16 @@ impl<L: Line> Operator<L> {
 
 impl<'a> Planner<'a> {
     pub fn new(directory: &'a Directory, survey: &'a Survey, barred: &'a [ServerId]) -> Self {
-        let sitters = |ring: &RingSurvey| {
-            let members = ring.committee().members.iter();
-            members.map(|it| Sitter { server: it.server, site: it.site, identity: it.identity }).collect()
-        };
-        let rings = survey.rings.iter().map(|(id, ring)| (*id, sitters(ring))).collect();
+        let rings = survey.rings.iter().map(|(id, ring)| (*id, sitters_of(ring))).collect();
         Self { directory, survey, barred, rings }
     }
 
     /// The home first.
     pub fn sitters(&self, ring: RingId) -> Vec<Sitter> {
-        let mut sitters = self.rings[&ring].clone();
+        self.in_order(ring, self.rings[&ring].clone())
+    }
+
+    fn in_order(&self, ring: RingId, mut sitters: Vec<Sitter>) -> Vec<Sitter> {
         sitters.sort_by_key(|sitter| self.distance(ring, sitter.site));
         sitters
     }
@@ -174,11 +176,41 @@ impl<'a> Planner<'a> {
     fn into_moves(self, now: Time) -> Vec<Move> {
         let period = MANDATE_PERIOD.as_micros() as u64;
         let expires = Time((now.0 / period + 2) * period);
-        let planned = self.rings.keys().map(|&ring| {
+        let mut moves = Vec::new();
+        for &ring in self.rings.keys() {
             let surveyed = &self.survey.rings[&ring];
-            let (from, to) = (surveyed.committee().servers().collect(), self.sitters(ring));
-            Move { seating: Seating { ring, from, to, expires }, bytes: surveyed.bytes() }
-        });
-        planned.filter(|planned| planned.seating.joiners().next().is_some()).collect()
+            let mut from: Vec<_> = surveyed.committee().servers().collect();
+            for (step, to) in self.steps(ring).into_iter().enumerate() {
+                let from = std::mem::replace(&mut from, to.iter().map(|sitter| sitter.server).collect());
+                moves.push(Move {
+                    seating: Seating { ring, from, to, expires },
+                    step,
+                    bytes: surveyed.bytes(),
+                });
+            }
+        }
+        moves
     }
+
+    /// The members after each handover. A ring first grows, and then gives up one member at a time, those
+    /// that do not answer first.
+    fn steps(&self, ring: RingId) -> Vec<Vec<Sitter>> {
+        let (mut now, wanted) = (sitters_of(&self.survey.rings[&ring]), &self.rings[&ring]);
+        let mut leavers: Vec<_> = now.iter().filter(|sitter| !wanted.contains(sitter)).copied().collect();
+        leavers.sort_by_key(|leaver| self.survey.voting.contains_key(&leaver.server));
+        let growth = (now.len() < wanted.len()).then_some(None);
+        let step = |leaver: Option<Sitter>| {
+            now.retain(|sitter| Some(*sitter) != leaver);
+            let mut free: Vec<_> =
+                wanted.iter().filter(|it| now.iter().all(|other| other.site != it.site)).collect();
+            free.sort_by_key(|joiner| leaver.is_none_or(|leaver| leaver.site != joiner.site));
+            now.extend(free.into_iter().take(wanted.len() - now.len()));
+            self.in_order(ring, now.clone())
+        };
+        growth.into_iter().chain(leavers.into_iter().map(Some)).map(step).collect()
+    }
+}
+
+fn sitters_of(ring: &RingSurvey) -> Vec<Sitter> {
+    ring.committee().members.iter().copied().map(Sitter::from).collect()
 }

@@ -73,6 +73,12 @@ impl Seating {
     }
 }
 
+impl From<Member> for Sitter {
+    fn from(Member { server, site, identity, .. }: Member) -> Self {
+        Self { server, site, identity }
+    }
+}
+
 impl Sitter {
     pub fn voting_with(self, voting: PublicKey) -> Member {
         Member { server: self.server, site: self.site, identity: self.identity, voting }

@@ -204,8 +204,10 @@ impl Primary {
         }
         self.checkpoints.tick(step, &self.seats);
         // A retired server's key could be stolen later, to make an old epoch pass as current.
+        let sat_in = || self.seats.values().filter(|seat| seat.sat_under_this_key(step));
         if !self.seats.values().any(Seat::wants_a_seat)
-            && self.seats.values().any(|seat| seat.has_left_under_this_key(step))
+            && sat_in().next().is_some()
+            && sat_in().all(Seat::has_left)
         {
             step.rare(RingId::CATALOG, "erased its key on retiring");
             step.forswear_key();

@@ -2,6 +2,9 @@
 //!
 //! Each joiner signs its own request, and the last of them ends the epoch. So the handover cannot be
 //! proposed before all of them are ready.
+//!
+//! ⚠ At most f members leave at once. A joiner trails the ring a little, so an honest signer of the last blocks
+//! and receipts must stay for it to fetch them from.
 
 use std::time::Duration;
 
@@ -34,6 +37,7 @@ impl Execution {
         let joiner = seating.joiners().find(|joiner| joiner.identity == request.author);
         let joiner = joiner.ok_or(Refusal::Denied)?.voting_with(voting);
         require(epoch == current.epoch && seating.applies_to(current, self.time), Refusal::Outdated)?;
+        require(seating.leavers().count() <= current.faults(), Refusal::Invalid)?;
 
         let mut members = Vec::new();
         for sitter in &seating.to {

@@ -16,6 +16,8 @@ const CLIENT_BYTES: u64 = 32 * 1024;
 pub struct Config {
     /// `host:port` to listen on, where that is not the address at which others reach this server.
     pub listen: Option<String>,
+    /// `host:port` for /metrics and /health. They need no login, so keep it inside the site.
+    pub metrics: Option<String>,
     /// Each signature takes this much longer, as it would in a hardware module.
     pub sign_ms: u64,
     /// Each disk sync takes this much longer.
@@ -30,7 +32,15 @@ pub struct Config {
 
 impl Default for Config {
     fn default() -> Self {
-        Self { listen: None, sign_ms: 0, sync_ms: 0, cache_bytes: 10 * GIB, memory_bytes: 0, threads: 0 }
+        Self {
+            listen: None,
+            metrics: None,
+            sign_ms: 0,
+            sync_ms: 0,
+            cache_bytes: 10 * GIB,
+            memory_bytes: 0,
+            threads: 0,
+        }
     }
 }
 

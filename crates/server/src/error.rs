@@ -15,9 +15,13 @@ pub enum Error {
     File { path: PathBuf, error: io::Error },
     #[error("{} is not valid: {why}", .path.display())]
     Malformed { path: PathBuf, why: String },
-    #[error("the founding document lists no server with this folder's identity, {0}")]
+    #[error(
+        "the founding document lists no server with this folder's identity, {0}; it was never added, or was removed"
+    )]
     NotListed(PublicKey),
-    #[error("cannot listen on {address}: {error}; stop what is using it, or set `listen` in server.toml")]
+    #[error(
+        "cannot listen on {address}: {error}; stop what is using it, or change `listen` or `metrics` in server.toml"
+    )]
     Listen { address: String, error: io::Error },
     #[error("cannot start a thread: {0}")]
     Thread(io::Error),

@@ -53,6 +53,10 @@ impl Folder {
     /// Says which cluster the server belongs to, and how it is to run.
     pub fn join(&self, founding: &Founding, config: &Config) -> Result<(), Error> {
         self.keep(&founding.clone().into())?;
+        self.configure(config)
+    }
+
+    pub fn configure(&self, config: &Config) -> Result<(), Error> {
         let text = toml::to_string(config).map_err(|why| self.malformed(CONFIG, why))?;
         self.write(CONFIG, text.as_bytes())
     }

@@ -13,11 +13,15 @@ use crate::Error;
 /// The threads of the network. A panic there ends one connection, and nothing else.
 pub(crate) const NETWORK_THREAD: &str = "net";
 
-/// `KEEL_LOG` chooses what is logged, as in `KEEL_LOG=debug`.
+/// `KEEL_LOG` chooses what is logged, as in `KEEL_LOG=debug`. `KEEL_LOG_FORMAT=json` makes each line an object.
 pub fn log_to_stderr() {
     let filter = EnvFilter::try_from_env("KEEL_LOG").unwrap_or_else(|_| EnvFilter::new("warn,keel=info"));
     let logger = tracing_subscriber::fmt().with_env_filter(filter).with_target(false).with_writer(io::stderr);
-    let _ = logger.with_ansi(io::stderr().is_terminal()).log_internal_errors(false).try_init();
+    let logger = logger.log_internal_errors(false);
+    let _ = match std::env::var("KEEL_LOG_FORMAT").as_deref() {
+        Ok("json") => logger.json().flatten_event(true).try_init(),
+        _ => logger.with_ansi(io::stderr().is_terminal()).try_init(),
+    };
 }
 
 /// Exits when standard input closes. A parent that holds the other end of that pipe then leaves no

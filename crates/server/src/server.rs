@@ -2,16 +2,21 @@
 
 use std::sync::{Arc, mpsc};
 use std::thread;
+use std::time::Duration;
 
-use keel_machine::{Context, Input, Machine, Notice, Now, Part, Recovered};
+use keel_machine::{Context, Event, Input, Machine, Notice, Now, Part, Recovered};
 use keel_net::{Endpoint, Network, Wan};
 use keel_proof::{Role, Verifier};
 use keel_store::{Completion, Store};
+use tokio::net::TcpListener;
 use tokio::runtime::{self, Runtime};
+use tokio::signal::unix::{SignalKind, signal};
+use tokio::time::timeout;
 
 use crate::driver::{Clock, drive};
 use crate::intake::Intake;
 use crate::mailbox::Mailboxes;
+use crate::monitor::Monitor;
 use crate::process::{NETWORK_THREAD, raise_file_limit, report_panics, survive_file_size_limit};
 use crate::signer::Signer;
 use crate::world::World;
@@ -31,9 +36,12 @@ pub struct Hooks {
     pub observe: Option<Observe>,
 }
 
-/// A running server. It has no orderly way to stop: a crash has to be safe, so it is the only way.
+/// If a ring cannot change its leader in this long, it has no quorum, and waiting would not help it.
+const STEP_DOWN: Duration = Duration::from_secs(5);
+
+/// A running server. It has no orderly way to close its files: a crash has to be safe, so it is the only way.
 pub struct Server {
-    counters: Counters,
+    world: Arc<World>,
     fatal: mpsc::Receiver<Error>,
     runtime: Runtime,
 }
@@ -61,8 +69,7 @@ impl Server {
         let store = Arc::new(store);
 
         let address = config.listen.as_ref().unwrap_or(&me.address);
-        let listener =
-            keel_net::listen(address).map_err(|error| Error::Listen { address: address.clone(), error })?;
+        let (listener, metrics) = (listen(address)?, config.metrics.as_deref().map(listen).transpose()?);
         let endpoint = Endpoint::server(directory.cluster, &identity, &me);
         let network = Arc::new(Network::new(endpoint, Arc::clone(&directory), hooks.wan));
         network.limit_clients(config.most_clients(me.role, open_files), config.reply_bytes(me.role));
@@ -81,24 +88,47 @@ impl Server {
             sign_time: config.sign_time(),
             sync_time: config.sync_time(),
         };
-        let world = World {
+        let (monitor, replies) = tokio::sync::mpsc::unbounded_channel();
+        if let Some(listener) = metrics {
+            runtime.spawn(Monitor::new(Arc::clone(&mailboxes), counters.clone(), replies).serve(listener));
+        }
+        let world = Arc::new(World {
             me: me.id,
             folder: folder.clone(),
             signer: Signer::new(config.sign_time(), Arc::clone(&mailboxes))?,
             mailboxes,
             network: Arc::clone(&network),
             store,
-            counters: counters.clone(),
+            counters,
             observe: hooks.observe,
-        };
-        start_parts(&Arc::new(world), &context, &recovered, hooks.wrap.as_ref())?;
+            monitor,
+            stepped_down: Arc::default(),
+        });
+        start_parts(&world, &context, &recovered, hooks.wrap.as_ref())?;
         network.serve(listener, Arc::new(intake));
         tracing::info!(role = ?me.role, "{} is listening on {address}", me.name);
-        Ok(Self { counters, fatal, runtime })
+        Ok(Self { world, fatal, runtime })
     }
 
     pub fn counters(&self) -> Counters {
-        self.counters.clone()
+        self.world.counters.clone()
+    }
+
+    /// From now on, SIGTERM makes the server hand over the rings that it leads, and then end the process.
+    pub fn stop_on_sigterm(&self) {
+        let (world, _entered) = (Arc::clone(&self.world), self.runtime.enter());
+        let mut terminated = signal(SignalKind::terminate()).expect("SIGTERM can be caught");
+        self.runtime.spawn(async move {
+            terminated.recv().await;
+            if world.mailboxes.get(Part::Ring).is_some() {
+                world.mailboxes.tell(Part::Ring, Input::Event(Event::Stop));
+                if timeout(STEP_DOWN, world.stepped_down.notified()).await.is_err() {
+                    tracing::warn!("could not hand over every ring; `keel status` says why");
+                }
+            }
+            tracing::info!("stopped");
+            std::process::exit(0);
+        });
     }
 
     /// Blocks until the server cannot go on. The process must then exit.
@@ -107,6 +137,10 @@ impl Server {
         self.runtime.shutdown_background();
         error
     }
+}
+
+fn listen(address: &str) -> Result<TcpListener, Error> {
+    keel_net::listen(address).map_err(|error| Error::Listen { address: address.to_owned(), error })
 }
 
 fn parts(role: Role) -> &'static [Part] {

@@ -2,14 +2,16 @@
 
 use std::sync::Arc;
 
-use keel_machine::{Action, Event, Input, Part, Peer};
+use keel_machine::{Action, Event, Input, Notice, Part, Peer};
 use keel_net::{Frame, Network};
 use keel_proof::ServerId;
 use keel_store::Store;
 use keel_wire::ring::ToRing;
 use keel_wire::{Lane, Message};
+use tokio::sync::{Notify, mpsc};
 
 use crate::mailbox::Mailboxes;
+use crate::monitor::MONITOR;
 use crate::signer::Signer;
 use crate::{Counters, Folder, Observe};
 
@@ -22,11 +24,14 @@ pub(crate) struct World {
     pub signer: Signer,
     pub counters: Counters,
     pub observe: Option<Observe>,
+    pub monitor: mpsc::UnboundedSender<Message>,
+    pub stepped_down: Arc<Notify>,
 }
 
 impl World {
     pub fn perform(&self, part: Part, action: Action) {
         match action {
+            Action::Send(MONITOR, message) => drop(self.monitor.send(message)),
             Action::Send(to, message) => self.send([to], &message),
             Action::Broadcast(to, message) => self.send(to.into_iter().map(Peer::Server), &message),
             Action::Tell(to, event) => {
@@ -42,6 +47,7 @@ impl World {
             Action::Sync(ticket) => self.store.sync(part, ticket),
             Action::Checkpoint(ticket, snapshots) => self.store.checkpoint(part, ticket, snapshots),
             Action::Sign(key, digest) => self.signer.sign(part, key, digest),
+            Action::Notice(Notice::SteppedDown) => self.stepped_down.notify_one(),
             Action::Notice(notice) => {
                 self.counters.note(&notice);
                 self.observe.iter().for_each(|observe| observe(&notice));

@@ -165,14 +165,24 @@ fn no_seat_is_taken_until_the_joiner_has_the_large_content() {
 }
 
 #[test]
+fn more_than_f_members_cannot_leave_at_once() {
+    let mut sim = cluster(1, 0..4);
+    let job = sim.operate(async |operator| {
+        let mut moves = operator.plan_replacement(&operator.survey().await, &servers(0..4))?;
+        moves[0].seating.to = moves[3].seating.to.clone();
+        operator.carry_out(&vec![key("administrator", 0)], &moves[..1], |_| {}).await
+    });
+    assert!(sim.finish(&job, secs(10)).is_none() && sim.rare["asked to join"] > 4);
+    assert_eq!(sim.members(RingId::CATALOG), servers(0..4));
+}
+
+#[test]
 fn those_who_missed_every_handover_find_the_ring() {
     let mut sim = cluster(1, 0..4);
     let (secondaries, founders) = (servers([4, 5]), servers(0..4));
     save(&mut sim, 3, 100);
     secondaries.iter().for_each(|server| sim.kill(*server));
-    for leavers in founders.chunks(2) {
-        replace(&mut sim, leavers.to_vec());
-    }
+    replace(&mut sim, founders.clone());
     founders.iter().for_each(|server| sim.cut_power(*server));
 
     assert_eq!(save(&mut sim, 3, 100), VersionNumber(2));

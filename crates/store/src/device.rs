@@ -40,7 +40,9 @@ impl Device {
 pub fn space_under(folder: &Path) -> Option<Space> {
     let disk = rustix::fs::statvfs(folder).ok()?;
     let bytes = |blocks: u64| blocks.saturating_mul(disk.f_frsize);
-    Some(Space { free: bytes(disk.f_bavail), total: bytes(disk.f_blocks) })
+    // As `df` counts: blocks that are reserved for others are no part of it.
+    let usable = disk.f_blocks.saturating_sub(disk.f_bfree) + disk.f_bavail;
+    Some(Space { free: bytes(disk.f_bavail), total: bytes(usable) })
 }
 
 pub fn nearly_full(folder: &Path) -> bool {

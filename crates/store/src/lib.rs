@@ -5,6 +5,7 @@
 //! packs/   chunks kept for good        append-only, one open pack for each part
 //! index/   chunks' places, Merkle nodes, checkpoints; rebuilt from packs and peers if damaged
 //! cache/   evictable chunks            never synced, emptied at each start
+//! format-1 an empty file; its name says how the rest is laid out
 //! ```
 //!
 //! A write is made readable and queued on the caller's thread. The part's lane puts it on disk, and a
@@ -18,6 +19,7 @@ mod chunks;
 mod config;
 mod device;
 mod error;
+mod format;
 mod index;
 mod lane;
 mod nodes;
@@ -256,7 +258,7 @@ fn lock(folder: &Path) -> Result<File, Error> {
     fs::create_dir_all(folder).and_then(|()| Device::default().sync_name(folder)).map_err(at)?;
     let file = File::create(folder.join("lock")).map_err(at)?;
     match file.try_lock() {
-        Ok(()) => Ok(file),
+        Ok(()) => format::check(folder).map(|()| file).map_err(at),
         Err(TryLockError::WouldBlock) => Err(Error::Locked(folder.into())),
         Err(TryLockError::Error(error)) => Err(at(error)),
     }

@@ -5,7 +5,7 @@ use std::process::ExitCode;
 
 use keel_server::{Folder, Hooks, Server};
 
-/// Run a server until it is stopped. Any way of stopping it is safe.
+/// Run a server until it is stopped. Any way of stopping it is safe; SIGTERM hands over its rings first.
 #[derive(clap::Args)]
 pub struct Args {
     /// The server's folder, which holds its server.toml.
@@ -20,5 +20,7 @@ pub fn run(args: &Args) -> anyhow::Result<ExitCode> {
     if args.exit_with_parent {
         keel_server::exit_with_parent();
     }
-    Err(Server::start(&Folder::new(&args.folder), Hooks::default())?.wait().into())
+    let server = Server::start(&Folder::new(&args.folder), Hooks::default())?;
+    server.stop_on_sigterm();
+    Err(server.wait().into())
 }

@@ -7,6 +7,8 @@ mod faults;
 mod harness;
 mod hostile_clients;
 mod large_files;
+mod operations;
 mod projects;
 mod seats;
+mod site_by_site;
 mod writers;

@@ -55,6 +55,7 @@ pub fn command() -> Result<()> {
         hooks.wan = Some(Arc::new(Builtin { reach, clock: Arc::clone(&insider.clock) }));
     }
     let server = Server::start(&Folder::new(folder), hooks)?;
+    server.stop_on_sigterm();
     tell(&News::Listening);
 
     let counters = server.counters();

@@ -134,9 +134,9 @@ impl Seat {
             >= committee.quorum()
     }
 
-    /// Whether the ring has gone on without us, and we sat in it under the key that we still hold.
-    pub fn has_left_under_this_key(&self, step: &Step) -> bool {
-        self.membership.left && self.sat_under_this_key(step)
+    /// Whether the ring is proven to have gone on without us.
+    pub fn has_left(&self) -> bool {
+        self.membership.left
     }
 
     /// From now on we say that we are unfit, so that nobody makes us leader. We still vote.

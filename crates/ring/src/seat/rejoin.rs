@@ -273,7 +273,7 @@ impl Seat {
         );
     }
 
-    pub(super) fn sat_under_this_key(&self, step: &Step) -> bool {
+    pub fn sat_under_this_key(&self, step: &Step) -> bool {
         let earlier =
             (0..self.term.committee.epoch.0).filter_map(|epoch| self.lineage.committee_at(Epoch(epoch)));
         earlier

@@ -1,11 +1,17 @@
 //! The commands that operators run. The jobs themselves are in `keel_admin`; here they meet a person.
 
+mod blueprint;
 mod console;
+mod doctor;
 mod evidence;
 mod files;
+mod install;
 mod keyring;
+mod login;
 mod recover;
 mod seats;
+mod status;
+mod users;
 mod words;
 
 use std::process::ExitCode;
@@ -17,6 +23,9 @@ use console::{Console, Signing};
 
 #[derive(clap::Subcommand)]
 pub enum Command {
+    Login(login::Args),
+    Status(status::Args),
+    Doctor(doctor::Args),
     /// Install, change and mend a cluster.
     Admin {
         #[command(subcommand)]
@@ -29,6 +38,17 @@ pub enum Command {
 #[derive(clap::Subcommand)]
 pub enum Job {
     Keygen(keyring::Keygen),
+    Prepare(install::Prepare),
+    /// Found a cluster, and write each server's config and systemd unit. It needs no network.
+    Init(install::Files),
+    /// Publish the sites and servers that are new in the cluster's file, and changed addresses and round trips.
+    Add(install::Files),
+    Remove(install::Remove),
+    Invite(users::Invite),
+    /// List everyone who is enrolled.
+    Users,
+    Revoke(users::Revoke),
+    Rotate(users::Rotate),
     Sign(keyring::Sign),
     #[command(visible_alias = "drain")]
     Replace(seats::Replace),
@@ -44,16 +64,30 @@ pub fn run(command: &Command, options: &Options) -> Result<ExitCode> {
     let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
     let result = runtime.block_on(async {
         match command {
-            Command::Admin { job, signing } => administer(job, signing, options).await,
+            Command::Login(args) => login::run(args, options).await?,
+            Command::Status(args) => {
+                return status::run(&Console::open(options, &Signing::default()).await?, args).await;
+            }
+            Command::Doctor(args) => return doctor::run(args, options).await,
+            Command::Admin { job, signing } => administer(job, signing, options).await?,
         }
+        Ok(ExitCode::SUCCESS)
     });
-    Ok(exit::report(result, options.json))
+    Ok(result.unwrap_or_else(|error| exit::report(Err(error), options.json)))
 }
 
 async fn administer(job: &Job, signing: &Signing, options: &Options) -> Result<()> {
     let console = || Console::open(options, signing);
     match job {
         Job::Keygen(args) => keyring::keygen(args),
+        Job::Prepare(args) => install::prepare(args),
+        Job::Init(args) => install::init(args),
+        Job::Add(args) => install::add(&console().await?, args).await,
+        Job::Remove(args) => install::remove(&console().await?, args).await,
+        Job::Invite(args) => users::invite(&console().await?, args).await,
+        Job::Users => users::list(&console().await?).await,
+        Job::Revoke(args) => users::revoke(&console().await?, args).await,
+        Job::Rotate(args) => users::rotate(&console().await?, args).await,
         Job::Sign(args) => keyring::sign(args, signing),
         Job::Replace(args) => seats::replace(&console().await?, args).await,
         Job::Rebalance(args) => seats::rebalance(&console().await?, args).await,

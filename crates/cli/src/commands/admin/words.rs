@@ -5,6 +5,7 @@ use std::time::Duration;
 use keel_admin::{Progress, Stage};
 use keel_proof::catalog::Record;
 use keel_proof::{Command, Directory, Member, RingId, Seating, ServerId, Sitter};
+use keel_wire::admin::Space;
 
 use crate::commands::user::show::{date, printable, site_name};
 
@@ -33,7 +34,7 @@ pub fn command(directory: &Directory, command: &Command) -> String {
     }
 }
 
-fn record(directory: &Directory, record: &Record) -> String {
+pub fn record(directory: &Directory, record: &Record) -> String {
     match record {
         Record::Administrators(new) => {
             let keys = Vec::from_iter(new.keys.iter().map(ToString::to_string)).join(", ");
@@ -69,10 +70,7 @@ fn record(directory: &Directory, record: &Record) -> String {
 }
 
 fn members(directory: &Directory, members: &[Member]) -> String {
-    sitters(
-        directory,
-        members.iter().map(|it| Sitter { server: it.server, site: it.site, identity: it.identity }),
-    )
+    sitters(directory, members.iter().copied().map(Sitter::from))
 }
 
 /// An order could pair a known server's id with someone else's key.
@@ -89,10 +87,14 @@ pub fn names(directory: &Directory, servers: impl IntoIterator<Item = ServerId>)
 }
 
 pub fn ring(directory: &Directory, id: RingId) -> String {
-    match directory.rings.get(&id) {
-        _ if id == RingId::CATALOG => "ring 0 (the catalog)".into(),
-        Some(founded) => format!("ring {id} ({})", site_name(directory, founded.members[0].site)),
-        None => format!("ring {id}"),
+    format!("ring {id} ({})", home(directory, id))
+}
+
+pub fn home(directory: &Directory, ring: RingId) -> String {
+    match directory.rings.get(&ring) {
+        _ if ring == RingId::CATALOG => "the catalog".into(),
+        Some(founded) => site_name(directory, founded.members[0].site),
+        None => "unknown".into(),
     }
 }
 
@@ -133,4 +135,19 @@ pub fn size(bytes: u64) -> String {
 
 pub fn span(time: Duration) -> String {
     humantime::format_duration(Duration::from_secs(time.as_secs())).to_string()
+}
+
+pub fn used_percent(Space { free, total }: Space) -> u64 {
+    (u128::from(total.saturating_sub(free)) * 100 / u128::from(total.max(1))) as u64
+}
+
+pub fn columns(heading: &[&str], rows: impl IntoIterator<Item = Vec<String>>) -> String {
+    let rows = Vec::from_iter([heading.iter().map(ToString::to_string).collect()].into_iter().chain(rows));
+    let width = |column: usize| rows.iter().map(|row| row[column].chars().count()).max().unwrap_or(0);
+    let widths: Vec<_> = (0..heading.len()).map(width).collect();
+    let line = |row: &Vec<String>| {
+        let cells = row.iter().zip(&widths).map(|(cell, width)| format!("{cell:width$}  "));
+        cells.collect::<String>().trim_end().to_owned()
+    };
+    Vec::from_iter(rows.iter().map(line)).join("\n")
 }

@@ -30,7 +30,7 @@ pub struct Options {
     pub timeout: Option<Duration>,
     /// Work from this site, rather than your profile's.
     #[arg(long, global = true, env = "KEEL_SITE")]
-    site: Option<String>,
+    pub site: Option<String>,
 }
 
 pub struct Desk {

@@ -8,7 +8,7 @@ use keel_client::{Class, Error};
 pub const CODES: &str = "\
 Exit codes:
   1  a fault on this machine    4  conflict                                 7  verification failed
-  2  usage                      5  unavailable, or the outcome is unknown
+  2  usage                      5  unavailable, or the outcome is unknown   8  the cluster needs attention
   3  not found                  6  denied";
 
 /// What a shell reports for a program that SIGPIPE ended, as in `keel cat ... | head`.

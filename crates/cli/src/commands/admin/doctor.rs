@@ -1,0 +1,144 @@
+//! `keel doctor`: whether this machine, and its way to every server, are fit for Keel.
+
+use std::io::Write;
+use std::path::{Path, PathBuf};
+use std::process::ExitCode;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result};
+use futures_util::future::join_all;
+use keel_admin::{Operator, Remote};
+use keel_client::{Client, User};
+use keel_proof::limits::CLOCK_TOLERANCE;
+use keel_proof::{Server, Verifier};
+use keel_server::{Folder, space_under};
+use keel_wire::admin::Space;
+use serde_json::json;
+
+use super::status::{FULL_PERCENT, NEEDS_ATTENTION};
+use super::words;
+use crate::commands::user::Options;
+use crate::commands::user::desk::Desk;
+
+/// The first also pays for the connection. The quickest counts.
+const PINGS: usize = 4;
+const SYNCS: usize = 9;
+
+/// A leader has about 100 ms of slack for a save, which takes three one-way trips and two syncs.
+const SLOW_NETWORK: Duration = Duration::from_millis(30);
+const SLOW_SYNC: Duration = Duration::from_millis(20);
+
+/// Check clocks, disks, ports and round trips, from this machine.
+#[derive(clap::Args)]
+pub struct Args {
+    /// On a server: its folder, whose config and disk are checked too. No profile is needed then.
+    folder: Option<PathBuf>,
+}
+
+struct Check {
+    subject: String,
+    measured: String,
+    problems: Vec<String>,
+}
+
+pub async fn run(args: &Args, options: &Options) -> Result<ExitCode> {
+    let (user, mut checks) = match &args.folder {
+        Some(folder) => at_server(&Folder::new(folder))?,
+        None => (Desk::open(options)?.user, Vec::new()),
+    };
+    let operator = Operator::remote(user);
+    checks
+        .extend(join_all(operator.directory().servers.values().map(|server| call(&operator, server))).await);
+    let sound = checks.iter().all(|check| check.problems.is_empty());
+    if options.json {
+        for Check { subject, measured, problems } in checks {
+            println!("{}", json!({ "subject": subject, "measured": measured, "problems": problems }));
+        }
+    } else {
+        let row = |Check { subject, measured, problems }| {
+            vec![subject, measured, if problems.is_empty() { "ok".into() } else { problems.join("; ") }]
+        };
+        println!("{}", words::columns(&["CHECKED", "MEASURED", "VERDICT"], checks.into_iter().map(row)));
+    }
+    Ok(ExitCode::from(if sound { 0 } else { NEEDS_ATTENTION }))
+}
+
+fn at_server(folder: &Folder) -> Result<(User, Vec<Check>)> {
+    let (config, directory, identity) = (folder.config()?, folder.directory()?, folder.identity()?.public());
+    let me = directory.servers.values().find(|server| server.identity == identity);
+    let me = me.ok_or(keel_server::Error::NotListed(identity))?.clone();
+    let sync =
+        sync_time(folder.path()).with_context(|| format!("cannot write in {}", folder.path().display()))?;
+    let mut disk =
+        Check { subject: "this disk".into(), measured: format!("sync {sync:.1?}"), problems: Vec::new() };
+    if sync > SLOW_SYNC {
+        disk.problems
+            .push("every save waits for two syncs, and leaders here may be deposed: use an SSD".into());
+    }
+    disk.weigh(space_under(folder.path()));
+    let ports = [config.listen.unwrap_or(me.address)].into_iter().chain(config.metrics).map(|address| {
+        let (measured, problems) = match std::net::TcpListener::bind(&address) {
+            Ok(_) => ("free".into(), Vec::new()),
+            // If it is not by this server, that shows when we call it.
+            Err(error) if error.kind() == std::io::ErrorKind::AddrInUse => ("in use".into(), Vec::new()),
+            Err(error) => ("-".into(), vec![format!("cannot listen there: {error}; see server.toml")]),
+        };
+        Check { subject: format!("port {address}"), measured, problems }
+    });
+    let client = Client::new(Arc::new(directory), me.site, Verifier::default());
+    Ok((client.user(keel_net::random_key()), [disk].into_iter().chain(ports).collect()))
+}
+
+/// The median, for a page.
+fn sync_time(folder: &Path) -> Result<Duration> {
+    let (mut file, mut times) = (tempfile::tempfile_in(folder)?, Vec::new());
+    for _ in 0..SYNCS {
+        let began = Instant::now();
+        file.write_all(&[1; 4096]).and_then(|()| file.sync_data())?;
+        times.push(began.elapsed());
+    }
+    times.sort_unstable();
+    Ok(times[SYNCS / 2])
+}
+
+async fn call(operator: &Operator<Remote>, server: &Server) -> Check {
+    let mut check = Check { subject: server.name.clone(), measured: "-".into(), problems: Vec::new() };
+    let mut answers = Vec::new();
+    while answers.len() < PINGS
+        && let Some((holdings, took)) = operator.holdings(&[server.id]).await.remove(&server.id)
+    {
+        answers.push((took, keel_net::now() - took / 2, holdings));
+    }
+    let Some((took, ours, holdings)) = answers.into_iter().min_by_key(|(took, ..)| *took) else {
+        let why = operator.trouble_with(server.id).map_or("does not answer".into(), |why| why.to_string());
+        check.problems.push(format!("{} {why}", server.address));
+        return check;
+    };
+    let (ahead, behind) = (holdings.clock.since(ours), ours.since(holdings.clock));
+    let listed = 2 * operator.directory().delay(operator.user().client().site(), server.site);
+    let sign = if behind > ahead { '-' } else { '+' };
+    let skew = ahead.max(behind);
+    check.measured = format!("round trip {} ms, clock {sign}{} ms", took.as_millis(), skew.as_millis());
+    if took > listed + SLOW_NETWORK {
+        check.problems.push(format!(
+            "the cluster's file says {} ms, and leaders are timed by that",
+            listed.as_millis()
+        ));
+    }
+    if skew > CLOCK_TOLERANCE / 3 + took / 2 {
+        check
+            .problems
+            .push(format!("set its clock or this one: members {CLOCK_TOLERANCE:?} apart stop voting"));
+    }
+    check.weigh(holdings.space);
+    check
+}
+
+impl Check {
+    fn weigh(&mut self, space: Option<Space>) {
+        let Some(used) = space.map(words::used_percent) else { return };
+        self.measured += &format!(", disk {used}% used");
+        self.problems.extend((used > FULL_PERCENT).then(|| "its disk is nearly full".into()));
+    }
+}

@@ -1,0 +1,194 @@
+//! `keel admin prepare`, `init`, `add` and `remove`: who is in the cluster.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use keel_admin::Survey;
+use keel_net::random_key;
+use keel_proof::catalog::Record;
+use keel_proof::{Directory, Document, Layout, RingId, RingPlan, Role, SecretKey, Server, ServerId, SiteId};
+use keel_server::Folder;
+
+use super::blueprint::{Blueprint, Keys, Numbered};
+use super::console::Console;
+use super::{files, users, words};
+
+const UNIT: &str = include_str!("keel.service");
+
+/// On a new server: make its private keys, and print the line that stands for it in the cluster's file.
+#[derive(clap::Args)]
+pub struct Prepare {
+    /// The server's folder, such as /var/lib/keel.
+    folder: PathBuf,
+    /// It only serves reads, and sits in no ring.
+    #[arg(long)]
+    secondary: bool,
+}
+
+#[derive(clap::Args)]
+pub struct Files {
+    /// Lists the administrators, sites and servers. docs/operations.md has an example.
+    file: PathBuf,
+    /// Gets a folder for each new server, to be copied into that server's own.
+    #[arg(long, value_name = "FOLDER", default_value = "keel-servers")]
+    out: PathBuf,
+}
+
+/// Take servers that have no seat left out of the cluster for good.
+#[derive(clap::Args)]
+pub struct Remove {
+    /// Servers, or whole sites.
+    #[arg(required = true, value_name = "NAME")]
+    names: Vec<String>,
+}
+
+pub fn prepare(args: &Prepare) -> Result<()> {
+    let (identity, voting) = (random_key(), (!args.secondary).then(random_key));
+    Folder::new(&args.folder).create(&identity, voting.as_ref())?;
+    println!("{}", Keys { identity: identity.public(), voting: voting.as_ref().map(SecretKey::public) });
+    Ok(())
+}
+
+pub fn init(args: &Files) -> Result<()> {
+    let (blueprint, roster) = (Blueprint::read(&args.file)?, args.out.join("founding.keel"));
+    ensure!(!roster.exists(), "{} exists; founding again would make another cluster", roster.display());
+    let (mut sites, mut servers) = ((0..).map(SiteId), (0..).map(ServerId));
+    let Numbered { sites, servers, voting } =
+        blueprint.numbered(|_| sites.next().unwrap_or_default(), |_| servers.next().unwrap_or_default());
+    let (name, administrators) = (blueprint.name.clone(), blueprint.administrators()?);
+    let layout = Layout { name, time: keel_net::now(), administrators, sites, servers, voting };
+    let directory = Directory::new(layout.found()?)?;
+    directory.servers.values().try_for_each(|server| equip(&blueprint, &directory, server, &args.out))?;
+    files::write(&roster, &directory.roster().to_text())?;
+
+    let faults = directory.rings[&RingId::CATALOG].faults();
+    println!("Founded {}, cluster {}.", blueprint.name, directory.cluster);
+    println!("It has {} rings, of which the largest take {faults} faults each.", directory.rings.len());
+    println!(
+        "Copy the files in {}/NAME into {} on each server.",
+        args.out.display(),
+        blueprint.folder.display()
+    );
+    Ok(())
+}
+
+/// Writes what a server needs beside its keys.
+fn equip(blueprint: &Blueprint, directory: &Directory, server: &Server, out: &Path) -> Result<()> {
+    let folder = Folder::new(out.join(&server.name));
+    let unit = UNIT.replace("{name}", &server.name).replace("{folder}", &blueprint.folder.to_string_lossy());
+    let unit_file = folder.path().join("keel.service");
+    fs::create_dir_all(folder.path())
+        .and_then(|()| fs::write(&unit_file, unit))
+        .with_context(|| format!("cannot write {}", unit_file.display()))?;
+    folder.keep(&directory.roster())?;
+    Ok(folder.configure(&blueprint.config(&server.name)?)?)
+}
+
+pub async fn add(console: &Console, args: &Files) -> Result<()> {
+    let (blueprint, old) = (Blueprint::read(&args.file)?, console.directory());
+    ensure!(
+        blueprint.name == old.founding.name,
+        "the file is for {}, and your profile is not",
+        blueprint.name
+    );
+    let wanted = number_after(old, &blueprint);
+    let mut records = differences(old, &wanted)?;
+    let rings = missing_rings(old, &wanted, &console.operator.survey().await);
+    records.extend(rings.iter().cloned().map(Record::Ring));
+
+    let mut new = old.clone();
+    records.iter().for_each(|record| new.amend(record.clone()));
+    if !records.is_empty() {
+        records.iter().for_each(|record| println!("{}", words::record(&new, record)));
+        console.confirm("Publish this?")?;
+        console.operator.publish(&console.keyring, records).await?;
+        console.desk.remember()?;
+    }
+    // Also for servers that an interrupted run published.
+    let unequipped =
+        |server: &&Server| !old.founding.servers.contains(server) && !args.out.join(&server.name).exists();
+    for server in wanted.servers.iter().filter(unequipped) {
+        equip(&blueprint, &new, server, &args.out)?;
+        println!(
+            "Copy the files in {} to {}, and start it.",
+            args.out.join(&server.name).display(),
+            server.name
+        );
+    }
+    if !rings.is_empty() {
+        users::spread_all_revocations(console).await?;
+    }
+    println!(
+        "The cluster lists all that the file does. `keel admin rebalance` gives new primaries their share."
+    );
+    Ok(())
+}
+
+/// What the cluster has keeps its number.
+fn number_after(old: &Directory, blueprint: &Blueprint) -> Numbered {
+    let mut last_site = old.sites.keys().max().copied().unwrap_or_default();
+    let mut last_server = old.servers.keys().chain(&old.departed).max().copied().unwrap_or_default();
+    let site = |name: &str| {
+        old.site_named(name).unwrap_or_else(|| {
+            last_site.0 += 1;
+            last_site
+        })
+    };
+    let server = |name: &str| match old.servers.values().find(|server| server.name == name) {
+        Some(known) => known.id,
+        None => {
+            last_server.0 += 1;
+            last_server
+        }
+    };
+    blueprint.numbered(site, server)
+}
+
+fn differences(old: &Directory, wanted: &Numbered) -> Result<Vec<Record>> {
+    let sites = wanted.sites.iter().filter(|site| old.sites.get(&site.id) != Some(site));
+    let mut records: Vec<_> = sites.cloned().map(Record::Site).collect();
+    for server in wanted.servers.iter().filter(|server| old.servers.get(&server.id) != Some(server)) {
+        let mut known = old.servers.values().chain(&old.founding.servers);
+        if let Some(known) = known.find(|known| known.id == server.id || known.identity == server.identity) {
+            ensure!(
+                *server == Server { address: server.address.clone(), ..known.clone() },
+                "{} has the name or the key of a server that is, or was, in the cluster. Only an address can \
+                 change: for anything else, prepare a new server under a new name",
+                server.name
+            );
+        }
+        records.push(Record::Server(server.clone()));
+    }
+    Ok(records)
+}
+
+/// Those that founding the cluster today would make, for each home and f that has none.
+fn missing_rings(old: &Directory, wanted: &Numbered, survey: &Survey) -> Vec<RingPlan> {
+    let newcomers = wanted.voting.iter().filter(|(id, _)| !old.servers.contains_key(id));
+    let voting: BTreeMap<_, _> = newcomers.chain(&survey.voting).map(|(id, key)| (*id, *key)).collect();
+    let servers = wanted.servers.iter().filter(|server| voting.contains_key(&server.id)).cloned().collect();
+    let (name, administrators) = (String::new(), old.administrators.clone());
+    let today =
+        Layout { name, time: keel_net::now(), administrators, sites: wanted.sites.clone(), servers, voting };
+    let rings = today.found().into_iter().flat_map(|founding| founding.rings).skip(1);
+    let missing =
+        rings.filter(|plan| old.rings_for(plan.members[0].site, (plan.members.len() / 3) as u8).is_empty());
+    let ids = (old.rings.keys().max().map_or(0, |last| last.0) + 1..).map(RingId);
+    ids.zip(missing).map(|(ring, plan)| RingPlan { ring, ..plan }).collect()
+}
+
+pub async fn remove(console: &Console, args: &Remove) -> Result<()> {
+    let (directory, leavers) = (console.directory(), console.servers(&args.names)?);
+    let survey = console.operator.survey().await;
+    for &server in leavers.iter().filter(|server| directory.servers[server].role == Role::Primary) {
+        let seats = survey.rings.values().filter(|ring| ring.committee().member(server).is_ok()).count();
+        let name = directory.server_name(server);
+        ensure!(seats == 0, "{name} still has {seats} seats; run `keel admin replace {name}` first");
+    }
+    console.confirm(&format!("Remove {} for good?", words::names(directory, leavers.iter().copied())))?;
+    console.operator.publish(&console.keyring, leavers.into_iter().map(Record::Departure).collect()).await?;
+    println!("Removed. Stop them, wipe their disks, and take their lines out of the cluster's file.");
+    console.desk.remember()
+}

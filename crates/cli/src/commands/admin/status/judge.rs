@@ -1,0 +1,235 @@
+//! From what the servers said to what it means. What is under `claimed` is only their own word.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use keel_admin::{Operator, Progress, Remote, RingSurvey, Stage, Survey};
+use keel_proof::{RingId, Role, Server, ServerId, Time};
+use keel_wire::admin::{Activity, Holdings};
+use serde::Serialize;
+
+use crate::commands::admin::words;
+use crate::commands::user::show::site_name;
+
+/// A ring certifies a head every second.
+const STALE: Duration = Duration::from_secs(10);
+
+type AllHoldings = BTreeMap<ServerId, (Holdings, Duration)>;
+
+#[derive(Serialize)]
+pub struct Status {
+    pub cluster: String,
+    pub verdict: Severity,
+    pub rings: Vec<Ring>,
+    pub servers: Vec<Machine>,
+    pub findings: Vec<Finding>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Severity {
+    Fine,
+    Degraded,
+    Stopped,
+}
+
+#[derive(Serialize)]
+pub struct Ring {
+    pub ring: u64,
+    pub home: String,
+    pub faults: usize,
+    pub epoch: u64,
+    pub members: Vec<String>,
+    /// These three are of the newest certificate that any member showed.
+    pub height: Option<u64>,
+    pub age_s: Option<f64>,
+    pub leader: Option<String>,
+    pub proven_liars: Vec<String>,
+    pub claimed: RingClaims,
+}
+
+#[derive(Serialize)]
+pub struct RingClaims {
+    /// How many more members may fail before it stops saving.
+    pub spare: isize,
+    pub bytes: u64,
+}
+
+#[derive(Serialize)]
+pub struct Machine {
+    pub name: String,
+    pub site: String,
+    pub primary: bool,
+    pub seats: usize,
+    pub answers: bool,
+    pub claimed: MachineClaims,
+}
+
+#[derive(Serialize)]
+pub struct MachineClaims {
+    pub disk_free_bytes: Option<u64>,
+    pub disk_used_percent: Option<u64>,
+}
+
+#[derive(Serialize)]
+pub struct Finding {
+    pub severity: Severity,
+    /// Whether it rests on signatures, or on our own trying, and not on a server's word.
+    pub verified: bool,
+    pub text: String,
+    pub rings: Vec<u64>,
+}
+
+struct Judge<'a> {
+    operator: &'a Operator<Remote>,
+    survey: &'a Survey,
+    holdings: &'a AllHoldings,
+    asked: Time,
+    full_percent: u64,
+    findings: Vec<Finding>,
+}
+
+impl Status {
+    pub fn of(
+        operator: &Operator<Remote>,
+        survey: &Survey,
+        holdings: &AllHoldings,
+        asked: Time,
+        full_percent: u64,
+    ) -> Self {
+        let directory = operator.directory();
+        let mut judge = Judge { operator, survey, holdings, asked, full_percent, findings: Vec::new() };
+        let servers = directory.servers.values().map(|server| judge.server(server)).collect();
+        let rings = survey.rings.values().map(|ring| judge.ring(ring)).collect();
+        let mut findings = judge.findings;
+        findings.sort_by_key(|finding| std::cmp::Reverse(finding.severity));
+        let verdict = findings.first().map_or(Severity::Fine, |finding| finding.severity);
+        Self { cluster: directory.founding.name.clone(), verdict, rings, servers, findings }
+    }
+}
+
+impl Judge<'_> {
+    /// The same thing in several rings is one finding.
+    fn find(&mut self, severity: Severity, verified: bool, ring: Option<RingId>, text: String) {
+        let same = self.findings.iter().position(|finding| finding.text == text);
+        let at = same.unwrap_or(self.findings.len());
+        self.findings.extend(same.is_none().then(|| Finding { severity, verified, text, rings: Vec::new() }));
+        self.findings[at].rings.extend(ring.map(|RingId(ring)| ring));
+    }
+
+    fn server(&mut self, server: &Server) -> Machine {
+        let (name, held) = (&server.name, self.holdings.get(&server.id).map(|(held, _)| held));
+        if held.is_none() {
+            let why =
+                self.operator.trouble_with(server.id).map_or("does not answer".into(), |why| why.to_string());
+            self.find(Severity::Degraded, true, None, format!("{name} {why}"));
+        }
+        let space = held.and_then(|held| held.space);
+        let disk_used_percent = space.map(words::used_percent);
+        if let Some(used) = disk_used_percent.filter(|used| *used > self.full_percent) {
+            self.find(Severity::Degraded, false, None, format!("{name} has used {used}% of its disk"));
+        }
+        for held in held.iter().flat_map(|held| &held.rings) {
+            let Some(ring) = self.survey.rings.get(&held.ring) else { continue };
+            let newest = ring.certificate().map_or(Time(0), |certificate| certificate.head.time);
+            if held.served.is_some_and(|(_, stamp)| newest.since(stamp) > STALE) {
+                self.find(
+                    Severity::Degraded,
+                    false,
+                    Some(held.ring),
+                    format!("{name} lags by more than {STALE:?}"),
+                );
+            }
+        }
+        let seats = self.survey.rings.values().filter(|ring| ring.committee().member(server.id).is_ok());
+        Machine {
+            name: name.clone(),
+            site: site_name(self.operator.directory(), server.site),
+            primary: server.role == Role::Primary,
+            seats: seats.count(),
+            answers: held.is_some(),
+            claimed: MachineClaims { disk_free_bytes: space.map(|space| space.free), disk_used_percent },
+        }
+    }
+
+    fn ring(&mut self, ring: &RingSurvey) -> Ring {
+        let (directory, committee) = (self.operator.directory(), ring.committee());
+        let age = ring.certificate().map(|certificate| self.asked.since(certificate.head.time));
+        if age.is_none_or(|age| age > STALE) {
+            let text = format!(
+                "no head was certified in the last {STALE:?}: nothing is being saved; see docs/runbook.md"
+            );
+            self.find(Severity::Stopped, true, Some(committee.ring), text);
+        }
+        self.members(ring);
+        self.history(ring);
+        let current = |server: &ServerId| {
+            let shown =
+                ring.seats.get(server).and_then(|seat| seat.certificate.as_ref()).map(|it| it.head.time);
+            shown
+                .zip(ring.certificate())
+                .is_some_and(|(shown, newest)| newest.head.time.since(shown) <= STALE)
+        };
+        let sound =
+            |server: &ServerId| ring.is(*server, Activity::Voting) && !ring.evidence.contains_key(server);
+        let spare =
+            committee.servers().filter(current).filter(sound).count() as isize - committee.quorum() as isize;
+        let certificate = ring.certificate().filter(|_| ring.has_certified());
+        Ring {
+            ring: committee.ring.0,
+            home: words::home(directory, committee.ring),
+            faults: committee.faults(),
+            epoch: committee.epoch.0,
+            members: committee.servers().map(|server| directory.server_name(server)).collect(),
+            height: ring.certificate().map(|certificate| certificate.head.height.0),
+            age_s: age.map(|age| age.as_secs_f64()),
+            leader: certificate.map(|it| directory.server_name(committee.leader(it.view).server)),
+            proven_liars: ring.evidence.keys().map(|server| directory.server_name(*server)).collect(),
+            claimed: RingClaims { spare, bytes: ring.bytes() },
+        }
+    }
+
+    /// And those who are about to be.
+    fn members(&mut self, surveyed: &RingSurvey) {
+        let (directory, committee) = (self.operator.directory(), surveyed.committee());
+        let (ring, guests) =
+            (committee.ring, surveyed.seats.keys().filter(|it| committee.member(**it).is_err()));
+        for server in committee.servers().chain(guests.copied()) {
+            let (name, is_member) = (directory.server_name(server), committee.member(server).is_ok());
+            let stage = self.survey.stage(ring, server, self.holdings.get(&server).map(|(held, _)| held));
+            let doing = words::stage(&Progress { ring, server, stage, bytes: surveyed.bytes() });
+            match stage {
+                Stage::Voting => {}
+                Stage::Idle if !is_member => {}
+                Stage::Silent if !self.holdings.contains_key(&server) => {}
+                _ if !is_member => {
+                    self.find(Severity::Fine, false, Some(ring), format!("{name} is joining, and {doing}"))
+                }
+                Stage::Checking if surveyed.is(server, Activity::Voting) => {
+                    self.find(Severity::Fine, false, Some(ring), format!("{name} votes, and {doing}"));
+                }
+                _ => self.find(Severity::Degraded, false, Some(ring), format!("{name} {doing}")),
+            }
+            if is_member && surveyed.evidence.contains_key(&server) {
+                let text = format!("{name} was caught lying; see `keel admin evidence list`, and replace it");
+                self.find(Severity::Degraded, true, Some(ring), text);
+            }
+        }
+    }
+
+    /// What an earlier job left undone.
+    fn history(&mut self, surveyed: &RingSurvey) {
+        let (directory, committee) = (self.operator.directory(), surveyed.committee());
+        let ring = committee.ring;
+        if committee.members.len() < directory.rings[&ring].members.len() {
+            let text =
+                "a recovery left it with fewer members than it should have; run `keel admin rebalance`";
+            self.find(Severity::Degraded, true, Some(ring), text.into());
+        }
+        let announced = surveyed.lineage.committee_at(self.operator.announced(ring));
+        if ring != RingId::CATALOG && announced.is_some_and(|it| !it.servers().eq(committee.servers())) {
+            let text = "the catalog does not know its members yet; run `keel admin announce`";
+            self.find(Severity::Degraded, true, Some(ring), text.into());
+        }
+    }
+}

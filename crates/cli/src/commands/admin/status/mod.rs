@@ -1,0 +1,43 @@
+//! `keel status`: whether everything is safe, on one screen.
+
+mod judge;
+mod screen;
+
+use std::process::ExitCode;
+
+use anyhow::Result;
+use futures_util::future::join;
+
+use super::console::Console;
+use crate::commands::user::show::Line;
+use judge::{Severity, Status};
+
+/// A ring is not saving, as for any command that finds the cluster unavailable.
+const STOPPED: u8 = 5;
+
+/// All work is being saved, but something needs an operator.
+pub const NEEDS_ATTENTION: u8 = 8;
+
+/// Room is needed to take over a lost server's seats.
+pub const FULL_PERCENT: u64 = 85;
+
+/// Show whether everything is safe. Exits with 8 if something needs attention, and 5 if a ring is not saving.
+#[derive(clap::Args)]
+pub struct Args {
+    /// A disk that is fuller than this needs attention.
+    #[arg(long, value_name = "PERCENT", default_value_t = FULL_PERCENT)]
+    full: u64,
+}
+
+pub async fn run(console: &Console, args: &Args) -> Result<ExitCode> {
+    let (operator, directory) = (&console.operator, console.directory());
+    let (servers, asked) = (Vec::from_iter(directory.servers.keys().copied()), keel_net::now());
+    let (survey, holdings) = join(operator.survey(), operator.holdings(&servers)).await;
+    let status = Status::of(operator, &survey, &holdings, asked, args.full);
+    console.desk.show([Line { text: screen::draw(&status), json: serde_json::to_value(&status)? }])?;
+    Ok(ExitCode::from(match status.verdict {
+        Severity::Fine => 0,
+        Severity::Degraded => NEEDS_ATTENTION,
+        Severity::Stopped => STOPPED,
+    }))
+}

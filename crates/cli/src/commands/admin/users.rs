@@ -1,0 +1,130 @@
+//! `keel admin invite`, `revoke`, `users` and `rotate`: who may use the cluster, and who governs it.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use keel_client::Recency;
+use keel_proof::catalog::{Record, User};
+use keel_proof::{Document, PublicKey};
+use serde_json::json;
+
+use super::console::Console;
+use super::{blueprint, files, words};
+use crate::commands::user::exit::usage;
+use crate::commands::user::show::{Line, date, printable};
+
+/// Write a file with which one person can run `keel login`, once. Their site is yours, or --site.
+#[derive(clap::Args)]
+pub struct Invite {
+    /// What others will know them by, such as their mail address.
+    name: String,
+    /// [default: NAME.invite]
+    #[arg(long, value_name = "FILE")]
+    out: Option<PathBuf>,
+    /// How long it can be used for.
+    #[arg(long, value_name = "TIME", default_value = "7d", value_parser = humantime::parse_duration)]
+    valid: Duration,
+}
+
+/// Take away all of a user's rights, in every project, for good.
+#[derive(clap::Args)]
+pub struct Revoke {
+    /// Their name, or their key.
+    user: String,
+}
+
+/// Appoint new administrators. A threshold of the old ones must sign, and a threshold of the new.
+#[derive(clap::Args)]
+pub struct Rotate {
+    /// Every administrator from now on, as `keel admin keygen` printed them.
+    #[arg(required = true, value_name = "KEY")]
+    administrators: Vec<PublicKey>,
+    /// How many of them an order needs.
+    #[arg(long)]
+    threshold: u8,
+}
+
+pub async fn invite(console: &Console, args: &Invite) -> Result<()> {
+    let (name, expires) = (&args.name, keel_net::now() + args.valid);
+    let taken = everyone(console).await?.iter().any(|user| user.name == *name && !user.revoked);
+    ensure!(!taken, "{name} is enrolled already; revoke that key first, or choose another name");
+    let file = args.out.clone().unwrap_or_else(|| format!("{name}.invite").into());
+    files::write(&file, &console.operator.invite(&console.keyring, name, expires).await?.to_text())?;
+    println!(
+        "Send {} to {name} privately. `keel login` takes it once, until {}.",
+        file.display(),
+        date(expires)
+    );
+    Ok(())
+}
+
+pub async fn list(console: &Console) -> Result<()> {
+    let line = |User { key, name, revoked }| Line {
+        text: format!("{key}  {}{}", printable(&name), if revoked { "  (revoked)" } else { "" }),
+        json: json!({ "key": key.to_string(), "name": name, "revoked": revoked }),
+    };
+    console.desk.show(everyone(console).await?.into_iter().map(line))
+}
+
+pub async fn revoke(console: &Console, args: &Revoke) -> Result<()> {
+    let (key, mut users) = (args.user.parse::<PublicKey>().ok(), everyone(console).await?);
+    users.retain(|user| user.name == args.user || Some(user.key) == key);
+    if users.is_empty() {
+        // An owner may share a project with a key that was never enrolled.
+        let Some(key) = key else {
+            return usage(format!("no user is named {:?}; see `keel admin users`", args.user));
+        };
+        users.push(User { key, name: String::new(), revoked: false });
+    }
+    let active = users.iter().filter(|user| !user.revoked);
+    let records: Vec<_> = active.map(|user| Record::User(User { revoked: true, ..user.clone() })).collect();
+    if !records.is_empty() {
+        records.iter().for_each(|record| println!("{}", words::record(console.directory(), record)));
+        console.confirm("This cannot be undone. Go ahead?")?;
+        console.operator.publish(&console.keyring, records).await?;
+    }
+    spread(console, &users).await?;
+    println!("Every ring has certified the revocation.");
+    Ok(())
+}
+
+/// For rings that were founded after them.
+pub async fn spread_all_revocations(console: &Console) -> Result<()> {
+    let revoked: Vec<_> = everyone(console).await?.into_iter().filter(|user| user.revoked).collect();
+    spread(console, &revoked).await
+}
+
+async fn spread(console: &Console, users: &[User]) -> Result<()> {
+    let mut open = Vec::new();
+    for User { key, .. } in users {
+        for (ring, error) in console.operator.spread_revocation(key).await? {
+            eprintln!("keel: {}: {error}", words::ring(console.directory(), ring));
+            open.push(format!("`keel admin revoke {key}`"));
+        }
+    }
+    open.dedup();
+    ensure!(
+        open.is_empty(),
+        "a revoked user can still use those rings; when they are back, run {}",
+        open.join(", ")
+    );
+    Ok(())
+}
+
+pub async fn rotate(console: &Console, args: &Rotate) -> Result<()> {
+    let successors =
+        blueprint::administrators(args.administrators.iter().copied().collect(), args.threshold)?;
+    let record = Record::Administrators(successors);
+    println!("{}", words::record(console.directory(), &record));
+    console.confirm("Go ahead?")?;
+    console.operator.publish(&console.keyring, vec![record]).await?;
+    println!(
+        "Done. Now destroy the keys that were retired: enough of them together could still forge a recovery."
+    );
+    console.desk.remember()
+}
+
+async fn everyone(console: &Console) -> Result<Vec<User>> {
+    Ok(console.desk.user.client().users(Recency::Fresh).await?)
+}

@@ -1,0 +1,163 @@
+//! What docs/operations.md promises: installing, users, watching, growing and shrinking.
+
+use std::fs;
+
+use rustix::process::Signal;
+use serde_json::Value;
+
+use crate::harness::{eventually, fails, succeeds};
+use crate::site_by_site::Installation;
+
+const FILE: &str = "keel://notes/file";
+
+/// Enrols `una`, who saves a file too large to ride in a batch.
+fn save_as_a_new_user(cluster: &Installation) -> String {
+    succeeds(&mut cluster.order(&["invite", "una"]));
+    assert!(succeeds(&mut cluster.keel("una", &["login", "una.invite"])).contains("enrolled as una"));
+    let text = "words ".repeat(50_000);
+    fs::write(cluster.path("file"), &text).unwrap();
+    succeeds(&mut cluster.keel("una", &["project", "create", "notes"]));
+    succeeds(&mut cluster.keel("una", &["cp", "file", FILE]));
+    text
+}
+
+#[test]
+fn a_layout_that_cannot_keep_the_promises_is_refused_with_the_reason() {
+    let cluster = Installation::prepared();
+    let sound = cluster.file();
+    let host = sound.split("address = \"").nth(1).unwrap().split(':').next().unwrap();
+    for (from, to, reason) in [
+        ("site = \"d\"", "site = \"c\"", "one fire would be two faults"),
+        ("threshold = 2", "threshold = 4", "does not fit 3 administrators"),
+        ("b = { a = 100 }", "b = {}", "no round trip is given between a and b"),
+        (host, "one.example.org", "on one machine"),
+        (":7403", ":7401", "have one address"),
+        ("primary:", "", "`keel admin prepare` printed"),
+        ("config.metrics", "config.metrix", "unknown field"),
+    ] {
+        fs::write(cluster.path("bad.toml"), sound.replace(from, to)).unwrap();
+        fails(&mut cluster.admin(&["init", "bad.toml"]), 1, reason);
+    }
+    succeeds(&mut cluster.admin(&["init", "cluster.toml"]));
+    fails(&mut cluster.admin(&["init", "cluster.toml"]), 1, "would make another cluster");
+    let unit = fs::read_to_string(cluster.path("keel-servers/a-1/keel.service")).unwrap();
+    assert!(unit.contains("keel serve /var/lib/keel"), "{unit}");
+}
+
+#[test]
+fn users_and_administrators_come_and_go() {
+    let mut cluster = Installation::running();
+    let text = save_as_a_new_user(&cluster);
+    assert_eq!(succeeds(&mut cluster.keel("una", &["cat", FILE])), text);
+    fails(&mut cluster.keel("thief", &["login", "una.invite"]), 4, "used or has expired");
+
+    // Bo and Cy make way for Di, whose own signature is needed too.
+    let successors = [cluster.key_of("ann"), cluster.key_of("di")];
+    succeeds(&mut cluster.keel("di", &["login", "keel-servers/founding.keel", "--site", "b"]));
+    cluster.order_signed_by(&["cy", "di"], &["rotate", "--threshold", "2", &successors[0], &successors[1]]);
+    cluster.order_signed_by(&["bo", "di"], &["revoke", "una"]);
+    fails(&mut cluster.keel("una", &["cat", FILE]), 6, "may not read");
+    fails(&mut cluster.keel("una", &["cp", "cluster.toml", FILE]), 6, "lack the right");
+
+    // A mandate now carries the rotation.
+    cluster.prepare("a-2", &[]);
+    succeeds(&mut cluster.admin(&["add", "cluster.toml", "--key", "di/user.key"]));
+    cluster.install("a-2");
+    cluster.await_all_well();
+    cluster.order_signed_by(&["di"], &["drain", "a-1"]);
+}
+
+#[test]
+fn a_cluster_grows_and_shrinks_until_no_founder_is_left() {
+    let mut cluster = Installation::running();
+    let text = save_as_a_new_user(&cluster);
+    let newcomers = ["a-2", "b-2", "c-2", "e-1", "e-cache"];
+    cluster.sites.push("e");
+    newcomers
+        .iter()
+        .for_each(|name| cluster.prepare(name, if name.ends_with("cache") { &["--secondary"] } else { &[] }));
+    assert!(succeeds(&mut cluster.order(&["add", "cluster.toml"])).contains("found ring 5"));
+    newcomers.iter().for_each(|name| cluster.install(name));
+    cluster.await_all_well();
+    assert!(succeeds(&mut cluster.order(&["rebalance"])).contains("-> a-2"));
+    assert!(succeeds(&mut cluster.order(&["rebalance"])).contains("No seat has to move"));
+
+    let founders = ["a-1", "b-1", "c-1", "d"];
+    fails(&mut cluster.order(&["remove", "d"]), 1, "still has");
+    succeeds(&mut cluster.order(&[&["drain"], &founders[..]].concat()));
+    let log = cluster.path("d-1/log");
+    eventually("a leaver lets go", || fs::read_to_string(&log).unwrap().contains("erased its key"));
+    succeeds(&mut cluster.order(&[&["remove"], &founders[..]].concat()));
+    ["a-1", "b-1", "c-1", "d-1"].iter().for_each(|name| _ = cluster.stop(name, Signal::KILL));
+
+    // The rest find each other after a power cut, and an invitation leads to them.
+    newcomers.iter().for_each(|name| _ = cluster.stop(name, Signal::KILL));
+    newcomers.iter().for_each(|name| cluster.start(name));
+    cluster.await_all_well();
+    succeeds(&mut cluster.order(&["invite", "vic", "--site", "e"]));
+    succeeds(&mut cluster.keel("vic", &["login", "vic.invite"]));
+    succeeds(&mut cluster.keel("vic", &["project", "create", "at-the-new-site"]));
+
+    // Una has slept through it all, and knows no server that is left.
+    succeeds(&mut cluster.keel("una", &["login", "keel-servers/e-1/founding.keel", "--site", "a"]));
+    assert_eq!(succeeds(&mut cluster.keel("una", &["cat", FILE])), text);
+}
+
+#[test]
+fn status_health_and_metrics_follow_a_restart_and_an_outage() {
+    let mut cluster = Installation::running();
+    eventually("it is healthy", || cluster.get("a-1", "/health").starts_with("HTTP/1.1 200"));
+    let metrics = cluster.get("a-1", "/metrics");
+    let alerts =
+        include_str!("../../../../deploy/alerts.yml").split(|it: char| it != '_' && !it.is_alphanumeric());
+    for name in alerts.filter(|word| word.starts_with("keel_")) {
+        assert!(metrics.contains(&format!("# TYPE {name} ")), "an alert needs {name}");
+    }
+    assert!(metrics.contains("keel_ring_voting{ring=\"1\"} 1"), "{metrics}");
+
+    assert!(cluster.stop("a-1", Signal::TERM));
+    let log = fs::read_to_string(cluster.path("a-1/log")).unwrap();
+    let said: Vec<Value> = log.lines().map(|line| serde_json::from_str(line).unwrap()).collect();
+    assert!(said.iter().any(|line| line["message"] == "resigned" && line["ring"] == "1"), "{log}");
+    cluster.await_status(8, "a-1 is not listening");
+    let doctor = cluster.keel("nobody", &["doctor", "b-1"]).output().unwrap();
+    let said = String::from_utf8_lossy(&doctor.stdout);
+    assert!(
+        doctor.status.code() == Some(8) && said.contains("is not listening") && said.contains("sync "),
+        "{said}"
+    );
+
+    cluster.stop("b-1", Signal::KILL);
+    cluster.await_status(5, "NOT SAVING");
+    assert!(cluster.get("c-1", "/health").starts_with("HTTP/1.1 503"));
+    let status = cluster.keel("ann", &["status", "--json"]).output().unwrap();
+    let status: Value = serde_json::from_slice(&status.stdout).unwrap();
+    assert_eq!(
+        (&status["verdict"], &status["rings"][1]["claimed"]["spare"]),
+        (&"stopped".into(), &(-1).into())
+    );
+
+    ["a-1", "b-1"].iter().for_each(|name| cluster.start(name));
+    cluster.await_all_well();
+}
+
+#[test]
+fn files_of_another_format_are_refused_by_name() {
+    let cluster = Installation::prepared();
+    succeeds(&mut cluster.admin(&["init", "cluster.toml"]));
+    let roster = fs::read_to_string(cluster.path("keel-servers/a-1/founding.keel")).unwrap();
+    fs::write(cluster.path("a-1/server.toml"), "").unwrap();
+    for (text, reason) in [
+        (
+            roster.replace("keel cluster 1", "keel cluster 2"),
+            "in format 2, and this version of Keel reads format 1",
+        ),
+        (roster[..roster.len() - 9].to_owned(), "damaged or cut short"),
+    ] {
+        fs::write(cluster.path("a-1/founding.keel"), text).unwrap();
+        fails(&mut cluster.keel("nobody", &["serve", "a-1"]), 1, reason);
+    }
+    fs::write(cluster.path("a-1/founding.keel"), roster).unwrap();
+    fs::rename(cluster.path("a-1/data/format-1"), cluster.path("a-1/data/format-2")).unwrap();
+    fails(&mut cluster.keel("nobody", &["serve", "a-1"]), 1, "its data is in format 2");
+}

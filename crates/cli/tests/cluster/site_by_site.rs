@@ -1,0 +1,164 @@
+//! A cluster that is installed as docs/operations.md says, with each machine a folder.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::io::{BufRead, BufReader, Read, Write};
+use std::net::TcpStream;
+use std::path::PathBuf;
+use std::process::{Command, Stdio};
+
+use keel_client::HOME_VARIABLE;
+use rustix::process::Signal;
+use tempfile::TempDir;
+
+use crate::harness::{Process, eventually, keel, succeeds};
+
+pub const SITES: [&str; 4] = ["a", "b", "c", "d"];
+
+/// Any two of these can give an order. The first runs the commands.
+pub const ADMINISTRATORS: [&str; 3] = ["ann", "bo", "cy"];
+
+pub struct Installation {
+    running: BTreeMap<String, Process>,
+    /// Each server's line in the cluster's file, and its metrics address.
+    listed: BTreeMap<String, (String, String)>,
+    pub sites: Vec<&'static str>,
+    host: String,
+    last_port: u16,
+    folder: TempDir,
+}
+
+impl Installation {
+    /// One primary at each site, prepared and not yet founded.
+    pub fn prepared() -> Self {
+        let [a, b, c, ..] = keel_net::entropy().0;
+        let (host, folder) =
+            (format!("127.{}.{b}.{}", a.max(1), c.clamp(1, 254)), tempfile::tempdir().unwrap());
+        let (running, listed) = Default::default();
+        let mut new = Self { running, listed, sites: SITES.into(), host, last_port: 7400, folder };
+        SITES.iter().for_each(|site| new.prepare(&format!("{site}-1"), &[]));
+        new
+    }
+
+    pub fn running() -> Self {
+        let mut new = Self::prepared();
+        succeeds(&mut new.admin(&["init", "cluster.toml"]));
+        SITES.iter().for_each(|site| new.install(&format!("{site}-1")));
+        for administrator in ADMINISTRATORS {
+            succeeds(&mut new.keel(administrator, &["login", "keel-servers/founding.keel", "--site", "a"]));
+        }
+        new.await_all_well();
+        new
+    }
+
+    pub fn path(&self, name: &str) -> PathBuf {
+        self.folder.path().join(name)
+    }
+
+    pub fn keel(&self, person: &str, arguments: &[&str]) -> Command {
+        let mut command = keel(arguments);
+        command.env(HOME_VARIABLE, self.path(person)).current_dir(self.folder.path());
+        command
+    }
+
+    pub fn admin(&self, arguments: &[&str]) -> Command {
+        self.keel(ADMINISTRATORS[0], &[&["admin", "--yes"], arguments].concat())
+    }
+
+    /// With a second administrator's key at hand.
+    pub fn order(&self, arguments: &[&str]) -> Command {
+        self.admin(&[&["--key", "bo/user.key"], arguments].concat())
+    }
+
+    /// Runs an order that waits for these others to sign it on their own machines.
+    pub fn order_signed_by(&self, others: &[&str], arguments: &[&str]) {
+        let mut job =
+            Process(self.admin(arguments).stdout(Stdio::null()).stderr(Stdio::piped()).spawn().unwrap());
+        let mut said = BufReader::new(job.0.stderr.take().unwrap()).lines().map(Result::unwrap);
+        let file = said.find(|line| line.ends_with(".keel")).expect("it asks for signatures");
+        fs::copy(file.trim(), self.path("carried.keel")).unwrap();
+        for other in others {
+            assert!(job.0.try_wait().unwrap().is_none(), "it went ahead with too few signatures");
+            succeeds(&mut self.keel(other, &["admin", "sign", "carried.keel", "--yes"]));
+        }
+        fs::copy(self.path("carried.keel"), file.trim()).unwrap();
+        let rest: Vec<_> = said.collect();
+        assert!(job.0.wait().unwrap().success(), "{rest:?}");
+    }
+
+    /// The server's site is its name's first letter.
+    pub fn prepare(&mut self, name: &str, options: &[&str]) {
+        let key = succeeds(&mut self.admin(&[&["prepare", name], options].concat()));
+        let [address, metrics] = [1, 2].map(|step| format!("{}:{}", self.host, self.last_port + step));
+        self.last_port += 2;
+        let (site, key) = (&name[..1], key.trim());
+        let line = format!(
+            "{name} = {{ site = {site:?}, address = {address:?}, key = {key:?}, config.metrics = {metrics:?} }}"
+        );
+        self.listed.insert(name.into(), (line, metrics));
+        fs::write(self.path("cluster.toml"), self.file()).unwrap();
+    }
+
+    pub fn file(&self) -> String {
+        let keys = ADMINISTRATORS.map(|person| self.key_of(person));
+        let mut lines = vec![format!("name = \"test\"\nadministrators = {keys:?}\nthreshold = 2\n[sites]")];
+        for (index, site) in self.sites.iter().enumerate() {
+            let trips = self.sites[..index].iter().map(|earlier| format!("{earlier} = 100"));
+            lines.push(format!("{site} = {{ {} }}", Vec::from_iter(trips).join(", ")));
+        }
+        lines.push("[servers]".into());
+        lines.extend(self.listed.values().map(|(line, _)| line.clone()));
+        lines.join("\n")
+    }
+
+    pub fn key_of(&self, person: &str) -> String {
+        succeeds(&mut self.keel(person, &["admin", "keygen"])).trim().to_owned()
+    }
+
+    pub fn install(&mut self, name: &str) {
+        for file in ["server.toml", "founding.keel"] {
+            fs::copy(self.path("keel-servers").join(name).join(file), self.path(name).join(file)).unwrap();
+        }
+        self.start(name);
+    }
+
+    pub fn start(&mut self, name: &str) {
+        let log = fs::File::options().create(true).append(true).open(self.path(name).join("log")).unwrap();
+        let mut command = self.keel("nobody", &["serve", "--exit-with-parent", name]);
+        command.env("KEEL_LOG_FORMAT", "json").stdin(Stdio::piped()).stderr(log);
+        self.running.insert(name.into(), Process(command.spawn().unwrap()));
+    }
+
+    /// Says whether it exited of its own accord, and without complaint.
+    pub fn stop(&mut self, name: &str, signal: Signal) -> bool {
+        let mut server = self.running.remove(name).unwrap();
+        // Waiting would close it, and the server would exit for that.
+        let _stdin = server.0.stdin.take();
+        server.signal(signal);
+        server.0.wait().unwrap().success()
+    }
+
+    /// The whole response, or nothing if the server is not listening.
+    pub fn get(&self, name: &str, page: &str) -> String {
+        let mut response = String::new();
+        if let Ok(mut stream) = TcpStream::connect(&self.listed[name].1) {
+            _ = write!(stream, "GET {page} HTTP/1.1\r\nhost: keel\r\n\r\n");
+            _ = stream.read_to_string(&mut response);
+        }
+        response
+    }
+
+    #[track_caller]
+    pub fn await_status(&self, code: i32, saying: &str) {
+        eventually(&format!("the status is {code}, saying {saying:?}"), || {
+            // However full this machine's own disk is.
+            let output = self.keel(ADMINISTRATORS[0], &["status", "--full", "100"]).output().unwrap();
+            output.status.code() == Some(code) && String::from_utf8_lossy(&output.stdout).contains(saying)
+        });
+    }
+
+    #[track_caller]
+    pub fn await_all_well(&self) {
+        self.await_status(0, "all is well");
+    }
+}

@@ -1,0 +1,111 @@
+//! `/metrics` and `/health`, over plain HTTP.
+//!
+//! Each request asks the machines what an operator would, through their mailboxes. So a part that is stuck
+//! shows as one that does not answer.
+
+mod pages;
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use hyper::body::Incoming;
+use hyper::server::conn::http1;
+use hyper::service::service_fn;
+use hyper::{Request, Response, StatusCode};
+use hyper_util::rt::TokioIo;
+use keel_machine::{Input, Link, Part, Peer};
+use keel_proof::PublicKey;
+use keel_wire::reply::Reply;
+use keel_wire::ring::ToRing;
+use keel_wire::tree::ToTree;
+use keel_wire::{Message, Tag};
+use tokio::net::TcpListener;
+use tokio::sync::{Mutex, Semaphore, mpsc};
+use tokio::time::{sleep, timeout};
+
+use self::pages::Findings;
+use crate::Counters;
+use crate::mailbox::Mailboxes;
+
+/// How the machines know the monitor. The network numbers its links from zero.
+pub(crate) const MONITOR: Peer = Peer::Client(Link { number: u64::MAX, key: PublicKey([0; 32]) });
+
+const PATIENCE: Duration = Duration::from_secs(2);
+const CONNECTIONS: usize = 16;
+const CONNECTION_LIFE: Duration = Duration::from_secs(10);
+
+pub(crate) struct Monitor {
+    mailboxes: Arc<Mailboxes>,
+    counters: Counters,
+    /// With the last tag used. One request asks at a time.
+    replies: Mutex<(Tag, mpsc::UnboundedReceiver<Message>)>,
+}
+
+impl Monitor {
+    /// What the machines send to [`MONITOR`] must arrive in `replies`.
+    pub fn new(
+        mailboxes: Arc<Mailboxes>,
+        counters: Counters,
+        replies: mpsc::UnboundedReceiver<Message>,
+    ) -> Self {
+        Self { mailboxes, counters, replies: Mutex::new((Tag(0), replies)) }
+    }
+
+    pub async fn serve(self, listener: TcpListener) {
+        let (monitor, places) = (Arc::new(self), Arc::new(Semaphore::new(CONNECTIONS)));
+        while let Ok(place) = Arc::clone(&places).acquire_owned().await {
+            let Ok((stream, _)) = listener.accept().await else {
+                sleep(PATIENCE).await;
+                continue;
+            };
+            let monitor = Arc::clone(&monitor);
+            tokio::spawn(async move {
+                let service = service_fn(|request| monitor.answer(request));
+                let connection =
+                    http1::Builder::new().keep_alive(false).serve_connection(TokioIo::new(stream), service);
+                drop((timeout(CONNECTION_LIFE, connection).await, place));
+            });
+        }
+    }
+
+    async fn answer(&self, request: Request<Incoming>) -> Result<Response<String>, Infallible> {
+        let (status, text) = match request.uri().path() {
+            "/metrics" => (StatusCode::OK, self.look().await.metrics(&self.counters.snapshot())),
+            "/health" => match self.look().await.troubles() {
+                troubles if troubles.is_empty() => (StatusCode::OK, "ok\n".into()),
+                troubles => (StatusCode::SERVICE_UNAVAILABLE, troubles.join("\n") + "\n"),
+            },
+            _ => (StatusCode::NOT_FOUND, "there are /metrics and /health\n".into()),
+        };
+        let response = Response::builder().status(status).header("content-type", "text/plain; version=0.0.4");
+        Ok(response.body(text).expect("the header is valid"))
+    }
+
+    async fn look(&self) -> Findings {
+        let seats = match self.mailboxes.get(Part::Ring) {
+            None => Some(Vec::new()),
+            Some(_) => match self.ask(Part::Ring, |tag| Message::Ring(ToRing::Survey(tag))).await {
+                Some(Reply::Report(report)) => Some(report.seats),
+                _ => None,
+            },
+        };
+        let holdings = match self.ask(Part::Tree, |tag| Message::Tree(ToTree::Survey(tag))).await {
+            Some(Reply::Holdings(holdings)) => Some(holdings),
+            _ => None,
+        };
+        Findings { seats, holdings }
+    }
+
+    async fn ask(&self, part: Part, question: impl FnOnce(Tag) -> Message) -> Option<Reply> {
+        let (last, replies) = &mut *self.replies.lock().await;
+        last.0 += 1;
+        self.mailboxes.tell(part, Input::Message(MONITOR, question(*last)));
+        loop {
+            match timeout(PATIENCE, replies.recv()).await.ok()?? {
+                Message::Reply(tag, reply) if tag == *last => return Some(reply),
+                _ => {}
+            }
+        }
+    }
+}

@@ -1,0 +1,40 @@
+# Prometheus rules for servers that are scraped as the job "keel". docs/runbook.md says what to do.
+groups:
+  - name: keel
+    rules:
+      - alert: KeelRingNotSaving
+        expr: min by (ring) (keel_ring_head_age_seconds) > 15
+        labels: { severity: page }
+        annotations: { summary: "No server has a recent head of ring {{ $labels.ring }}. Run `keel status`." }
+      - alert: KeelMemberLied
+        expr: max by (ring) (delta(keel_ring_liars[1h])) > 0
+        labels: { severity: page }
+        annotations: { summary: "A member of ring {{ $labels.ring }} signed two heads. Run `keel admin evidence list`." }
+      - alert: KeelContentLacking
+        expr: keel_ring_lacking_versions > 0
+        for: 15m
+        labels: { severity: page }
+        annotations: { summary: "{{ $labels.instance }} cannot get some content of ring {{ $labels.ring }} from any member." }
+      - alert: KeelServerDown
+        expr: up{job="keel"} == 0
+        for: 5m
+        labels: { severity: ticket }
+        annotations: { summary: "{{ $labels.instance }} is down, and its rings can take one fault fewer." }
+      - alert: KeelServerUnhealthy
+        expr: keel_healthy == 0
+        for: 10m
+        labels: { severity: ticket }
+        annotations: { summary: "{{ $labels.instance }} is not voting, or lags. Its /health says where." }
+      - alert: KeelDiskFilling
+        expr: keel_disk_free_bytes / keel_disk_size_bytes < 0.15 or predict_linear(keel_disk_free_bytes[1d], 14 * 86400) < 0
+        for: 1h
+        labels: { severity: ticket }
+        annotations: { summary: "{{ $labels.instance }} is 85% full, or will be full in two weeks. Add a server." }
+      - alert: KeelLeadersKeepChanging
+        expr: max by (ring) (changes(keel_ring_view[30m])) > 10
+        labels: { severity: ticket }
+        annotations: { summary: "Ring {{ $labels.ring }} keeps changing its leader. Run `keel doctor` on its members." }
+      - alert: KeelInvalidMessages
+        expr: increase(keel_misbehaved_total[1h]) > 0
+        labels: { severity: ticket }
+        annotations: { summary: "{{ $labels.instance }} says that a server sent it something invalid. Its log names which." }
