@@ -1,22 +1,25 @@
 //! Comparing a ring's chunks with its versions: fetch what is missing, then collect what nothing needs.
 //!
-//! ⚠ A chunk is discarded only if its lease ended before the certified head at which the census began,
-//! and no version needs it. A save that rests on our receipt is stamped no later than the lease's end,
-//! so it is in that head's state. Our own clock plays no part.
+//! ⚠ A chunk is discarded only if nothing can need it. Our own clock plays no part in any of these:
 //!
-//! Chunks small enough to ride in a batch are never discarded, since a batch that is not yet certified
-//! may hold the same bytes.
+//! - A version that lasts through the census is met by it, since a version only moves forward in its order.
+//! - A save that rests on our receipt is stamped no later than the lease's end. So if the lease ended before
+//!   the head at which the census began, the save is in that head's state.
+//! - A block's own content is pinned from before it is written until after we were told of the block, or of
+//!   a later head that rules it out. The blocks that we are told of during a census count as met.
+//! - While a state is being copied, all of the ring's chunks are pinned.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
 use std::time::Duration;
 
-use keel_machine::{Action, Event, Instant, Notice, Part, Snapshot, Ticket, Write};
+use keel_machine::{Action, Event, Instant, Kept, Notice, Part, Snapshot, Ticket, Write};
 use keel_proof::content::ChunkId;
-use keel_proof::limits::INLINE_BYTES;
 use keel_proof::state::Bookmark;
-use keel_proof::{Hash, RingId, Time};
+use keel_proof::{Block, Hash, RingId, Time};
 use keel_wire::admin::Stocktaking;
 
+use crate::Periods;
 use crate::gather::{Failure, Gathering, Progress, Shift, Terms};
 use crate::yard::Yard;
 
@@ -27,7 +30,12 @@ const STEPS: usize = 256;
 const SOON: Duration = Duration::from_secs(1);
 const AFTER_FAILURE: Duration = Duration::from_secs(30);
 
+/// A census is brought forward once the ring has dropped this fraction of what the last one counted.
+const RELEASED_ONE_IN: u64 = 8;
+
 pub struct Census {
+    /// For each ring: the bytes that it had released when its last census began, and those that it counted.
+    last: BTreeMap<RingId, (u64, u64)>,
     due: BTreeMap<RingId, Instant>,
     /// One ring at a time.
     pass: Option<Pass>,
@@ -36,12 +44,14 @@ pub struct Census {
     next_tick: Instant,
     salt: Hash,
     rest: Duration,
+    grace: Duration,
 }
 
 struct Pass {
     ring: RingId,
     /// Of the certified head at which it began.
     time: Time,
+    released: u64,
     /// `None` once every version has been met.
     bookmark: Option<Bookmark>,
     gatherings: VecDeque<Gathering>,
@@ -59,14 +69,38 @@ struct Needed {
 }
 
 impl Census {
-    pub fn new(salt: Hash, rest: Duration) -> Self {
-        Self {
-            due: BTreeMap::new(),
-            pass: None,
-            unsynced: BTreeMap::new(),
-            next_tick: Instant::default(),
-            salt,
-            rest,
+    pub fn new(salt: Hash, Periods { rest, grace, .. }: Periods) -> Self {
+        let (last, due, unsynced, next_tick) = Default::default();
+        Self { last, due, pass: None, unsynced, next_tick, salt, rest, grace }
+    }
+
+    /// For blocks that have become final. Their versions may lie behind a pass that is under way.
+    pub fn take_in(&mut self, ring: RingId, blocks: &[Arc<Block>]) {
+        let Some(pass) = self.pass.as_mut().filter(|pass| pass.ring == ring) else { return };
+        for request in blocks.iter().flat_map(|block| &block.batch.entries).map(|entry| &entry.signed.request)
+        {
+            if let Some(content) = request.inline_content() {
+                pass.needed.insert(&ChunkId { project: request.key.project, hash: content.root });
+            }
+        }
+    }
+
+    /// Releases the pins that have done their job, and sees whether a census would now be worth its cost.
+    pub fn on_checkpoint(
+        &mut self,
+        now: Instant,
+        ring: RingId,
+        time: Time,
+        yard: &Yard,
+        out: &mut Vec<Action>,
+    ) {
+        let Some(snapshot) = yard.seats.get(ring) else { return };
+        out.push(Action::Write(Write::Unpin(ring, time.min(snapshot.certificate.head.time) - self.grace)));
+        if let (Some((before, counted)), Ok(released)) =
+            (self.last.get(&ring), snapshot.state.released_bytes())
+            && released.wrapping_sub(*before) > counted / RELEASED_ONE_IN
+        {
+            self.schedule(ring, now);
         }
     }
 
@@ -96,6 +130,7 @@ impl Census {
         let (counting, whole) = (pass.count(now, &snapshot, yard, out), pass.found.lacking == 0);
         if !counting && pass.swept_to.is_none() {
             self.unsynced.insert(pass.ring, (yard.shelf.sync(out), pass.found));
+            self.last.insert(pass.ring, (pass.released, pass.found.bytes));
         }
         if counting || (whole && pass.sweep(&snapshot, yard, out)) {
             self.pass = Some(pass);
@@ -129,10 +164,12 @@ impl Census {
     fn begin(&mut self, yard: &Yard) -> Option<Pass> {
         let ring = *self.due.iter().min_by_key(|(_, due)| **due)?.0;
         self.due.remove(&ring);
+        self.last.remove(&ring);
         self.salt = Hash::of("keel/census/1", &self.salt);
         Some(Pass {
             ring,
             time: yard.seats.time(ring)?,
+            released: yard.seats.get(ring)?.state.released_bytes().unwrap_or_default(),
             bookmark: Some(Bookmark::default()),
             gatherings: VecDeque::new(),
             needed: Needed { salt: self.salt, pages: BTreeMap::new() },
@@ -178,10 +215,13 @@ impl Pass {
         let range = &snapshot.lineage.committee().range;
         let start = ChunkId { project: range.start.project, hash: Hash::default() };
         let page = yard.shelf.disk.kept_after(self.swept_to.or(Some(start)), STEPS);
-        for (chunk, kept) in &page {
-            let abandoned = kept.lease.is_some_and(|lease| lease < self.time) && !self.needed.contains(chunk);
-            // Another ring's versions may need the chunks of a project that the two rings share.
-            if abandoned && kept.size > INLINE_BYTES && range.encloses(chunk.project) {
+        // Another ring's versions may need the chunks of a project that the two rings share. Empty content
+        // is named by versions, but has no piece for a walk to meet.
+        let ours = page.iter().filter(|(chunk, kept)| range.encloses(chunk.project) && kept.size > 0);
+        for (chunk, kept) in ours.filter(|(chunk, _)| !self.needed.contains(chunk)) {
+            if kept.lease == Some(Kept::LOST_LEASE) {
+                out.push(Action::Write(Write::Lease(*chunk, yard.lease_end(self.ring))));
+            } else if kept.lease < Some(self.time) {
                 out.push(Action::Write(Write::Discard(*chunk, self.time)));
                 out.push(Action::Notice(Notice::Rare(self.ring, "chunk collected")));
             }

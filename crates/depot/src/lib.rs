@@ -9,7 +9,7 @@
 //! 3. A member that has every chunk (`gather`) leases and syncs them, and the ring part signs a receipt.
 //!
 //! In the background, a member fetches what was certified without it (`fill`), compares its chunks with
-//! the versions that need them (`census`), reads them back (`scrub`), and deletes those of a ring that it
+//! the versions that need them and collects the rest (`census`), reads them back (`scrub`), and deletes those of a ring that it
 //! has left (`clearance`).
 
 #![warn(clippy::disallowed_methods, clippy::iter_over_hash_type)]
@@ -56,11 +56,17 @@ pub struct Periods {
     pub lease: Duration,
     /// The rest after a census of a ring, and after a scrub of the disk.
     pub rest: Duration,
+    /// By the ring's time: how long a block's content outlasts its checkpoint, for members that catch up.
+    pub grace: Duration,
 }
 
 impl Default for Periods {
     fn default() -> Self {
-        Self { lease: Duration::from_secs(48 * 3600), rest: Duration::from_secs(3600) }
+        Self {
+            lease: Duration::from_secs(48 * 3600),
+            rest: Duration::from_secs(3600),
+            grace: Duration::from_secs(20),
+        }
     }
 }
 
@@ -73,7 +79,7 @@ impl Depot {
         Self {
             intake: Intake::default(),
             fill: Fill::default(),
-            census: Census::new(Hash::of("keel/census/1", &context.entropy), periods.rest),
+            census: Census::new(Hash::of("keel/census/1", &context.entropy), periods),
             scrub: Scrub::new(now.instant, periods.rest),
             clearance: Clearance::default(),
             yard: Yard::new(context, periods.lease),
@@ -85,12 +91,14 @@ impl Depot {
             Event::Certified { snapshot, blocks } => {
                 let ring = snapshot.certificate.head.ring;
                 let queued = self.fill.queue(&snapshot, &blocks);
+                self.census.take_in(ring, &blocks);
                 let unbroken = self.yard.seats.advance(snapshot, &blocks);
                 if !(queued && unbroken) {
                     self.clearance.cancel(ring);
                     self.census.start_over(now, ring, out);
                 }
             }
+            Event::Checkpointed(ring, time) => self.census.on_checkpoint(now, ring, time, &self.yard, out),
             Event::Lacking(ring, chunk) => self.yard.mend(now, ring, chunk),
             Event::Directory(directory) => self.yard.seats.directory = directory,
             Event::Behind { lineage, .. } => self.clearance.cancel(lineage.committee().ring),

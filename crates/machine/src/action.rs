@@ -1,7 +1,7 @@
 //! What a machine asks of the world. Its actions are started in order, and none blocks it.
 
 use keel_proof::content::ChunkId;
-use keel_proof::{Blob, Hash, RingId, SecretKey, ServerId, Time};
+use keel_proof::{Blob, Hash, KeyRange, RingId, SecretKey, ServerId, Time};
 use keel_wire::Message;
 
 use crate::{Event, Notice, Part, Peer, Snapshot};
@@ -43,12 +43,24 @@ pub enum Write {
     /// A kept chunk may not be discarded until a head stamped later than this. A lease never shortens.
     /// Once it is synced so is the chunk, whichever part wrote it.
     Lease(ChunkId, Time),
-    /// Frees a kept chunk's space, unless it is leased until this time or later.
+    /// Spares chunks, kept or yet to be written, for a head of this ring with this time. It takes effect at
+    /// once, and is not durable.
+    Pin(RingId, Time, Pinned),
+    /// Some or all of the ring's pins for heads stamped before this time are released.
+    Unpin(RingId, Time),
+    /// Frees a kept chunk's space, unless it is pinned, or leased until this time or later.
     Discard(ChunkId, Time),
     /// Content that may be evicted. The writer has checked its hash.
     Cache(ChunkId, Blob),
     /// Encoded nodes of a ring's Merkle map, copied from a peer, children before parents.
     Nodes(RingId, Vec<(Hash, Blob)>),
-    /// Deletes a ring's checkpoint and all its nodes, once this part's earlier checkpoints are stored.
+    /// Releases a ring's pins. Deletes its checkpoint and all its nodes, once this part's earlier checkpoints are stored.
     Abandon(RingId),
+}
+
+#[derive(Clone, Debug)]
+pub enum Pinned {
+    Chunks(Vec<ChunkId>),
+    /// Every chunk of the projects in this range.
+    All(KeyRange),
 }

@@ -25,6 +25,8 @@ pub enum Event {
     /// Ring to tree and depot: these blocks, oldest first, are final and end in this snapshot. They
     /// follow the last ones told, except after a start or a copy, when there may be a gap and no blocks.
     Certified { snapshot: Snapshot, blocks: Vec<Arc<Block>> },
+    /// Ring to depot: the ring's state as of this time is checkpointed, so no restart needs an earlier block.
+    Checkpointed(RingId, Time),
     /// Ring to tree: this member cannot catch up by blocks. Copy a recent state from the others, with
     /// all its content. If `damaged`, a node on our own disk does not vouch for those below it.
     /// It is repeated until it is answered.

@@ -18,7 +18,7 @@ use keel_proof::map::NodeSource;
 use keel_proof::{Blob, Directory, Hash, PublicKey, RingId, SecretKey, ServerId, Signature, Time, Verifier};
 use keel_wire::Message;
 
-pub use action::{Action, Ticket, Write};
+pub use action::{Action, Pinned, Ticket, Write};
 pub use clock::{Instant, Now};
 pub use event::{Event, Notice, Snapshot};
 pub use keel_wire::admin::Space;
@@ -126,6 +126,11 @@ pub struct Kept {
     pub size: u64,
     /// `None` for a chunk that the depot never handled.
     pub lease: Option<Time>,
+}
+
+impl Kept {
+    /// The lease of a chunk that may have had one, on a disk that has lost the record.
+    pub const LOST_LEASE: Time = Time(0);
 }
 
 impl Part {

@@ -4,8 +4,8 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use keel_machine::{Action, Instant, Ticket, Write};
-use keel_proof::RingId;
+use keel_machine::{Action, Event, Instant, Part, Ticket, Write};
+use keel_proof::{RingId, Time};
 
 use crate::seat::Seat;
 use crate::step::Step;
@@ -17,12 +17,14 @@ pub(crate) struct Checkpoints {
     last: Ticket,
     /// `None` while one is being stored.
     due: Option<Instant>,
+    /// The times of the heads that are being stored.
+    storing: Vec<(RingId, Time)>,
 }
 
 impl Checkpoints {
     /// `phase` spreads the servers' checkpoints over the period, so that no quorum is busy at once.
     pub fn new(now: Instant, phase: u8) -> Self {
-        Self { last: Ticket(0), due: Some(now + PERIOD * u32::from(phase) / 256) }
+        Self { last: Ticket(0), due: Some(now + PERIOD * u32::from(phase) / 256), storing: Vec::new() }
     }
 
     pub fn tick(&mut self, step: &mut Step, seats: &BTreeMap<RingId, Seat>) {
@@ -35,11 +37,16 @@ impl Checkpoints {
             seat.restate(step);
         }
         self.last.0 += 1;
-        step.out.push(Action::Checkpoint(self.last, seats.values().filter_map(Seat::snapshot).collect()));
+        let snapshots: Vec<_> = seats.values().filter_map(Seat::snapshot).collect();
+        let heads = snapshots.iter().map(|snapshot| &snapshot.certificate.head);
+        self.storing = heads.map(|head| (head.ring, head.time)).collect();
+        step.out.push(Action::Checkpoint(self.last, snapshots));
     }
 
     pub fn stored(&mut self, step: &mut Step) {
         step.out.push(Action::Write(Write::Forget));
+        let tell = |(ring, time)| Action::Tell(Part::Depot, Event::Checkpointed(ring, time));
+        step.out.extend(self.storing.drain(..).map(tell));
         self.due = Some(step.instant() + PERIOD);
     }
 }

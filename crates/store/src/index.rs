@@ -34,6 +34,8 @@ pub enum Table {
     Obsolete,
     /// Until when each chunk that the depot handled may not be discarded.
     Leases,
+    /// How much has been discarded from each pack.
+    Losses,
 }
 
 /// Clones share one index.
@@ -96,8 +98,17 @@ impl Index {
     }
 
     pub fn get<V: BorshDeserialize>(&self, table: Table, key: &impl BorshSerialize) -> Option<V> {
-        let value = self.keyspace(table).get(encode(&(table, key))).ok()??;
-        borsh::from_slice(&value).ok()
+        self.try_get(table, key).ok()?
+    }
+
+    /// For whoever would delete something on the strength of "not found".
+    pub fn try_get<V: BorshDeserialize>(
+        &self,
+        table: Table,
+        key: &impl BorshSerialize,
+    ) -> io::Result<Option<V>> {
+        let value = self.keyspace(table).get(encode(&(table, key))).map_err(to_io)?;
+        value.map(|value| borsh::from_slice(&value)).transpose()
     }
 
     pub fn all<K: BorshDeserialize, V: BorshDeserialize>(

@@ -50,7 +50,7 @@ pub fn weight(write: &Write) -> usize {
         + match write {
             Write::Record(bytes) | Write::Chunk(_, bytes) | Write::Cache(_, bytes) => bytes.len(),
             Write::Nodes(_, nodes) => nodes.iter().map(|(_, bytes)| bytes.len()).sum(),
-            Write::Mark | Write::Forget | Write::Lease(..) | Write::Discard(..) | Write::Abandon(_) => 0,
+            _ => 0,
         }
 }
 
@@ -120,7 +120,7 @@ impl Lane {
                 self.packer.append(id, &bytes)?;
             }
             Write::Lease(id, _) => self.packer.adopt(id)?,
-            Write::Discard(..) => {}
+            Write::Pin(..) | Write::Unpin(..) | Write::Discard(..) => {}
             Write::Abandon(ring) => self.checkpoints.push(Chore::Abandon(ring)),
             Write::Cache(id, bytes) => self.cached.push((id, bytes)),
             Write::Nodes(ring, nodes) => {

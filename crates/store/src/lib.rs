@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! log/     votes and the voting key    all that was synced, or amnesia
-//! packs/   chunks kept for good        append-only, one open pack for each part
+//! packs/   chunks kept for good        append-only, one open pack for each part; rewritten when wasteful
 //! index/   chunks' places, Merkle nodes, checkpoints; rebuilt from packs and peers if damaged
 //! cache/   evictable chunks            never synced, emptied at each start
 //! format-1 an empty file; its name says how the rest is laid out
@@ -35,15 +35,16 @@ use std::{io, thread};
 use keel_machine::{Disk, Part, Recovered, Snapshot, Space, Ticket, Write};
 use keel_proof::content::ChunkId;
 use keel_proof::map::NodeSource;
-use keel_proof::{Blob, Directory, RingId, Role, Verifier};
+use keel_proof::{Blob, Directory, RingId, Role, Time, Verifier};
 
 pub use checkpoint::Checkpoint;
+pub use chunks::Pins;
 pub use config::Config;
 pub use device::space_under;
 pub use error::Error;
 
 use checkpoint::Checkpointer;
-use chunks::{Cache, Hot, Kept};
+use chunks::{Cache, Compactor, Hot, Kept};
 use device::Device;
 use index::Index;
 use lane::{Job, Lane};
@@ -68,6 +69,8 @@ pub struct Store {
     shared: Arc<Shared>,
     hot: Hot,
     queues: Vec<(Part, Arc<Queue<Job>>)>,
+    /// Dropping it stops the compactor.
+    compacting: Option<mpsc::Sender<()>>,
     threads: Vec<thread::JoinHandle<()>>,
     _lock: File,
 }
@@ -114,16 +117,17 @@ impl Store {
             .then(|| open_log(folder, shared.device, |id| shared.kept.read(id).is_some()));
         let (log, records) = log.transpose().map_err(at)?.unzip();
         let hot = chunks::hot(config.hot_bytes());
-        let mut store = Self { shared, hot, queues: Vec::new(), threads: Vec::new(), _lock };
+        let mut store =
+            Self { shared, hot, queues: Vec::new(), compacting: None, threads: Vec::new(), _lock };
         store.start(checkpointer, log).map_err(at)?;
         Ok((store, Recovered { snapshots, records: records.unwrap_or_default() }))
     }
 
     /// Returns at once, unless the part is tens of megabytes ahead of the disk.
     pub fn write(&self, part: Part, write: Write) {
-        let queue = self.queue(part);
+        let (queue, kept) = (self.queue(part), &self.shared.kept);
         match &write {
-            Write::Chunk(id, bytes) => self.shared.kept.queue(*id, bytes.clone()),
+            Write::Chunk(id, bytes) => kept.queue(*id, bytes.clone()),
             Write::Cache(id, bytes) => {
                 self.hot.insert(*id, bytes.clone());
                 if queue.is_busy() {
@@ -132,14 +136,20 @@ impl Store {
                 self.shared.cache.queue(*id, bytes.clone());
             }
             Write::Nodes(ring, nodes) => self.shared.nodes.queue(*ring, nodes),
-            Write::Lease(id, until) => self.or_fail(self.shared.kept.lease(id, *until)),
+            Write::Lease(id, until) => self.or_fail(kept.lease(id, *until)),
             Write::Discard(id, time) => {
-                if let Some(place) = self.or_fail(self.shared.kept.discard(id, *time)) {
+                if let Some(place) = self.or_fail(kept.discard(id, *time)) {
                     self.hot.remove(id);
-                    queue.push(Job::Free(place), 0, true);
+                    if place.is_worth_a_hole() {
+                        queue.push(Job::Free(place), 0, true);
+                    }
                 }
+                return;
             }
-            Write::Record(_) | Write::Mark | Write::Forget | Write::Abandon(_) => {}
+            Write::Pin(ring, time, pinned) => return kept.with_pins(|pins| pins.pin(*ring, *time, pinned)),
+            Write::Unpin(ring, before) => return kept.with_pins(|pins| pins.release(*ring, *before)),
+            Write::Abandon(ring) => kept.with_pins(|pins| pins.release(*ring, Time(u64::MAX))),
+            Write::Record(_) | Write::Mark | Write::Forget => {}
         }
         let weight = lane::weight(&write);
         queue.push(Job::Write(write), weight, false);
@@ -176,6 +186,15 @@ impl Store {
             self.queues.push((part, Arc::clone(&queue)));
             self.spawn(format!("store-{part:?}"), move |_| lane.run(&queue).inspect_err(|_| queue.close()))?;
         }
+        let (compacting, stopped) = mpsc::channel();
+        self.compacting = Some(compacting);
+        self.spawn("store-compact".into(), move |shared| {
+            let mut compactor = Compactor::default();
+            while stopped.recv_timeout(compactor.step(&shared.kept)?) == Err(mpsc::RecvTimeoutError::Timeout)
+            {
+            }
+            Ok(())
+        })?;
         self.spawn("store-index".into(), |shared| background::run(shared, checkpointer, chores))
     }
 
@@ -198,6 +217,7 @@ impl Store {
 impl Drop for Store {
     fn drop(&mut self) {
         self.queues.iter().for_each(|(_, queue)| queue.close());
+        self.compacting = None;
         self.threads.drain(..).for_each(|thread| drop(thread.join()));
     }
 }

@@ -2,7 +2,7 @@
 //!
 //! Proposed and fetched blocks take the same road: they wait as orphans until their parent is held.
 
-use keel_machine::{Action, Peer, Write};
+use keel_machine::{Action, Peer, Pinned, Write};
 use keel_proof::content::{ChunkId, Content};
 use keel_proof::{Blob, Block, Hash, Invalid, Outcome, ServerId, View};
 use keel_rules::{Error, Executed};
@@ -125,6 +125,7 @@ impl Seat {
         vouched: bool,
     ) {
         let Parcel { block, contents } = parcel;
+        pin(step, &block, &executed);
         let mut content_bytes = 0;
         for (index, chunk, _) in saved_inline(&block, &executed) {
             content_bytes += contents[index].len();
@@ -169,6 +170,14 @@ pub(super) fn saved_inline<'a>(
             Some((index, ChunkId { project: request.key.project, hash: content.root }, content))
         },
     )
+}
+
+/// ⚠ Before the content is written: the disk may have the same bytes already, on their way to being collected.
+pub(super) fn pin(step: &mut Step, block: &Block, executed: &Executed) {
+    let chunks: Vec<_> = saved_inline(block, executed).map(|(_, chunk, _)| chunk).collect();
+    if !chunks.is_empty() {
+        step.out.push(Action::Write(Write::Pin(block.head.ring, block.head.time, Pinned::Chunks(chunks))));
+    }
 }
 
 fn check_contents(orphan: &Orphan, executed: &Executed) -> Result<(), Invalid> {

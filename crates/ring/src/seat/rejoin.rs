@@ -18,7 +18,7 @@ use keel_wire::ring::{Standing, ToMember, Update};
 
 use super::Seat;
 use super::chain::Held;
-use super::execute::saved_inline;
+use super::execute::{pin, saved_inline};
 use crate::record::{Promise, SeatRecord, Tip};
 use crate::step::Step;
 
@@ -144,6 +144,7 @@ impl Seat {
             && let Some(Ok(executed)) = self.execute(step, &block, true)
             && saved_inline(&block, &executed).all(|(_, chunk, _)| step.context.disk.keeps(&chunk))
         {
+            pin(step, &block, &executed);
             self.chain.hold(hash, Held::new(block, executed, 0, None));
             self.keep_lock();
             self.finalize_known(step);

@@ -10,8 +10,8 @@ use keel_machine::{Disk, Kept, Recovered, Snapshot, Write};
 use keel_proof::content::ChunkId;
 use keel_proof::map::{MissingNode, Node, NodeSource};
 use keel_proof::{Blob, Directory, Hash, Height, RingId, Time, Verifier};
-use keel_store::Checkpoint;
 use keel_store::log::{Files, Log, MemoryFiles};
+use keel_store::{Checkpoint, Pins};
 use parking_lot::Mutex;
 
 use crate::Dice;
@@ -42,6 +42,7 @@ pub struct SimulatedDisk {
 #[derive(Clone, Default)]
 struct Contents {
     chunks: BTreeMap<ChunkId, Chunk>,
+    pins: Pins,
     cache: VecDeque<(ChunkId, Blob)>,
     nodes: BTreeMap<(RingId, Hash), Arc<Node>>,
     /// A crash keeps some prefix of these.
@@ -75,6 +76,7 @@ impl SimulatedDisk {
         let stored = self.contents.lock().checkpoints.clone();
         let snapshots = Checkpoint::verify_all(stored, directory, verifier, |ring| self.nodes(ring));
         let heads = snapshots.iter().map(|snapshot| &snapshot.certificate.head);
+        self.contents.lock().pins = Pins::default();
         self.contents.lock().heights = heads.map(|head| (head.ring, head.height)).collect();
         let (log, records) = self.open_log();
         (log, Recovered { snapshots, records })
@@ -94,6 +96,9 @@ impl SimulatedDisk {
             Write::Lease(id, until) => {
                 contents.chunks.entry(*id).and_modify(|chunk| chunk.lease = chunk.lease.max(Some(*until)));
             }
+            Write::Pin(ring, time, pinned) => contents.pins.pin(*ring, *time, pinned),
+            Write::Unpin(ring, before) => contents.pins.release(*ring, *before),
+            Write::Discard(id, _) if contents.pins.hold(id) => {}
             Write::Discard(id, time) => {
                 contents.chunks.retain(|kept, chunk| kept != id || chunk.lease >= Some(*time));
             }
@@ -106,6 +111,7 @@ impl SimulatedDisk {
                 contents.nodes.retain(|(of, _), _| of != ring);
                 contents.checkpoints.remove(ring);
                 contents.heights.remove(ring);
+                contents.pins.release(*ring, Time(u64::MAX));
             }
             Write::Nodes(ring, nodes) => {
                 for (hash, bytes) in nodes {
@@ -177,10 +183,9 @@ impl SimulatedDisk {
             Damage::Index => {
                 contents.nodes.clear();
                 contents.checkpoints.clear();
-                contents
-                    .chunks
-                    .values_mut()
-                    .for_each(|chunk| (chunk.lease, chunk.synced_lease) = (None, None));
+                contents.chunks.values_mut().for_each(|chunk| {
+                    (chunk.lease, chunk.synced_lease) = (Some(Kept::LOST_LEASE), Some(Kept::LOST_LEASE))
+                });
             }
         }
     }

@@ -18,7 +18,8 @@ use super::disk::SimulatedDisk;
 use crate::Dice;
 
 /// The shortest that the depot allows, so that a scenario can outlast a lease.
-pub const PERIODS: Periods = Periods { lease: Duration::from_secs(600), rest: Duration::from_secs(10) };
+pub const PERIODS: Periods =
+    Periods { lease: Duration::from_secs(600), rest: Duration::from_secs(10), grace: Duration::ZERO };
 
 /// What a poll costs, so that a machine that is always due still lets time pass.
 const POLL_TIME: Duration = Duration::from_micros(20);

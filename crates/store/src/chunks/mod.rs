@@ -3,13 +3,15 @@
 mod cache;
 mod kept;
 mod pack;
+mod pins;
 
 use keel_proof::Blob;
 use keel_proof::content::ChunkId;
 
 pub use cache::Cache;
-pub use kept::{Kept, Packed, Packer};
+pub use kept::{Compactor, Kept, Packed, Packer};
 pub use pack::Place;
+pub use pins::Pins;
 
 /// The chunks read or cached most often, in memory and checked already.
 pub type Hot = quick_cache::sync::Cache<ChunkId, Blob, BySize>;

@@ -2,7 +2,7 @@
 //! and only by the process that made it. So an index can always be rebuilt from the packs alone.
 
 use std::fs::File;
-use std::io::{self, BufWriter, Write};
+use std::io::{self, BufRead, BufReader, BufWriter, Read, Write};
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::sync::Arc;
@@ -71,6 +71,44 @@ impl Writer {
     }
 }
 
+/// Goes through a pack from label to label, over the holes.
+pub struct Labels {
+    pack: u64,
+    file: BufReader<File>,
+    at: u64,
+    length: u64,
+}
+
+impl Labels {
+    pub fn new(pack: u64, file: File) -> io::Result<Self> {
+        Ok(Self {
+            pack,
+            at: 0,
+            length: file.metadata()?.len(),
+            file: BufReader::with_capacity(64 << 10, file),
+        })
+    }
+
+    /// `None` at the end, which a crash may have torn. Anything else that is no label is an error.
+    pub fn next(&mut self) -> io::Result<Option<(ChunkId, Place)>> {
+        while let zeros @ 1.. = self.file.fill_buf()?.iter().take_while(|byte| **byte == 0).count() {
+            self.file.consume(zeros);
+            self.at += zeros as u64;
+        }
+        if self.at + LABEL_BYTES as u64 > self.length {
+            return Ok(None);
+        }
+        let mut bytes = [0; LABEL_BYTES];
+        self.file.read_exact(&mut bytes)?;
+        let (id, size) = labelled(&bytes).ok_or(io::ErrorKind::InvalidData)?;
+        let place =
+            Place { pack: self.pack, offset: u32::try_from(self.at).map_err(io::Error::other)?, size };
+        self.file.seek_relative(size.into())?;
+        self.at = place.end();
+        Ok(Some((id, place)).filter(|_| self.at <= self.length))
+    }
+}
+
 /// Every intact chunk in `tail`, which starts at `offset` of its pack. Damage is stepped over.
 pub fn scan(pack: u64, offset: u32, tail: &[u8]) -> Vec<(ChunkId, Place)> {
     let (mut found, mut at) = (Vec::new(), 0);
@@ -94,7 +132,11 @@ fn label(id: &ChunkId, size: u32) -> Vec<u8> {
 
 /// The id and size of the entry that `bytes` start with, if it is whole.
 fn intact(bytes: &[u8]) -> Option<(ChunkId, u32)> {
+    let (id, size) = labelled(bytes)?;
+    (Hash::of_bytes(bytes[LABEL_BYTES..].get(..size as usize)?) == id.hash).then_some((id, size))
+}
+
+fn labelled(bytes: &[u8]) -> Option<(ChunkId, u32)> {
     let (_, id, size) = <([u8; 4], ChunkId, u32)>::deserialize(&mut &*bytes).ok()?;
-    let content = bytes.strip_prefix(&label(&id, size)[..])?.get(..size as usize)?;
-    (Hash::of_bytes(content) == id.hash).then_some((id, size))
+    bytes.starts_with(&label(&id, size)).then_some((id, size))
 }

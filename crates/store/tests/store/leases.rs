@@ -25,7 +25,7 @@ fn leased(chunks: u64) -> Server {
     server
 }
 
-fn space(server: &Server) -> u64 {
+pub fn space(server: &Server) -> u64 {
     files_in(&server.path("packs")).iter().map(|pack| pack.metadata().unwrap().blocks() * 512).sum()
 }
 

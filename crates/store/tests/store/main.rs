@@ -2,6 +2,7 @@
 
 mod fixture;
 mod leases;
+mod reclaim;
 
 use std::fs;
 use std::os::unix::fs::FileExt;

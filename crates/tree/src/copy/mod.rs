@@ -11,7 +11,7 @@ mod supply;
 
 use std::time::Duration;
 
-use keel_machine::{Instant, Snapshot, Ticket};
+use keel_machine::{Action, Instant, Pinned, Snapshot, Ticket, Write};
 use keel_proof::content::ChunkId;
 use keel_proof::state::State;
 use keel_proof::{Blob, Epoch, Hash, Head, Height, Invalid, Lineage, ServerId, Succession};
@@ -203,6 +203,11 @@ impl Transfer {
                     self.base = None;
                 }
                 (self.floor, self.lineage) = (progress(head), snapshot.lineage.clone());
+                if self.refill.is_some() {
+                    // ⚠ The collector knows only our older state, which needs none of what is about to come.
+                    let pin = Write::Pin(turn.ring, head.time, Pinned::All(head.range.clone()));
+                    turn.out.push(Action::Write(pin));
+                }
                 let descent = Descent::new(source, head.root, self.base);
                 Stage::Fetching(snapshot, descent)
             }

@@ -38,6 +38,7 @@ impl MemoryDisk {
                     map.insert(Arc::new(node));
                 }
             }
+            Write::Pin(..) => {}
             other => panic!("the tree has no business with {other:?}"),
         }
     }

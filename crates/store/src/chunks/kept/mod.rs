@@ -3,6 +3,8 @@
 //! A chunk is queued, then placed in a pack, then synced, and only then indexed, in large batches and in
 //! the background. The index records how far it covers each pack, and a restart scans the rest.
 
+mod reclaim;
+
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::fs::{self, File};
 use std::io::{self, Read, Seek};
@@ -14,12 +16,18 @@ use keel_proof::content::ChunkId;
 use keel_proof::{Blob, Hash, ProjectId, Time};
 use parking_lot::Mutex;
 
+use super::Pins;
 use super::pack::{self, Place, Writer};
 use crate::device::{self, Device};
 use crate::index::{Index, Table};
 
+pub use reclaim::Compactor;
+
 const PACK_BYTES: u64 = 128 << 20;
 const OPEN_PACKS: usize = 128;
+
+/// The length of a pack that is still written to, or not all indexed.
+const OPEN: u64 = u64::MAX;
 
 /// A packer hands its chunks to the index when it has this many, or this many bytes of them.
 const UNINDEXED_CHUNKS: usize = 4096;
@@ -30,11 +38,19 @@ pub struct Kept {
     device: Device,
     index: Index,
     unindexed: Mutex<HashMap<ChunkId, Unindexed>>,
-    /// How long each pack was at the start. Those of this process have no end yet.
     lengths: Mutex<BTreeMap<u64, u64>>,
     readers: quick_cache::sync::Cache<u64, Arc<File>>,
     /// Keeps the removal of a damaged chunk from undoing the indexing of its replacement.
     indexing: Mutex<()>,
+    guard: Mutex<Guard>,
+}
+
+/// What stands between a writer and the collector. Nobody does IO while holding it.
+#[derive(Default)]
+struct Guard {
+    pins: Pins,
+    /// Found unpinned, and on its way out of the index.
+    doomed: Option<ChunkId>,
 }
 
 #[derive(Clone)]
@@ -47,6 +63,7 @@ enum Unindexed {
 pub struct Packed {
     pack: u64,
     end: u64,
+    is_last: bool,
     chunks: Vec<(ChunkId, Place)>,
 }
 
@@ -86,6 +103,7 @@ impl Kept {
             lengths: Mutex::new(lengths.clone()),
             readers: quick_cache::sync::Cache::new(OPEN_PACKS),
             indexing: Mutex::default(),
+            guard: Mutex::default(),
         };
         for (pack, length) in lengths {
             let covered = covered.get(&pack).copied().unwrap_or(0);
@@ -134,27 +152,8 @@ impl Kept {
         batch.commit()
     }
 
-    /// Forgets an indexed chunk whose lease ended before `time`. Returns the place to [`Self::free`].
-    pub fn discard(&self, id: &ChunkId, time: Time) -> io::Result<Option<Place>> {
-        let _indexing = self.indexing.lock();
-        let spared = self.unindexed.lock().contains_key(id) || self.lease_of(id) >= Some(time);
-        let Some(place) = self.indexed(id).filter(|_| !spared) else { return Ok(None) };
-        let mut batch = self.index.batch();
-        batch.remove(Table::Chunks, &key(id));
-        batch.remove(Table::Leases, &key(id));
-        batch.commit().map(|()| Some(place))
-    }
-
-    /// The index is synced first, or after a crash it could list a chunk that is a hole.
-    pub fn free(&self, places: &[Place]) -> io::Result<()> {
-        self.index.sync()?;
-        for place in places {
-            let range = u64::from(place.offset)..place.end();
-            if let Err(error) = device::punch(&device::numbered(&self.folder, place.pack), range) {
-                tracing::warn!("cannot free the space of a chunk in pack {}: {error}", place.pack);
-            }
-        }
-        Ok(())
+    pub fn with_pins(&self, change: impl FnOnce(&mut Pins)) {
+        change(&mut self.guard.lock().pins);
     }
 
     pub fn read(&self, id: &ChunkId) -> Option<Blob> {
@@ -162,11 +161,13 @@ impl Kept {
         match unindexed {
             Some(Unindexed::Queued(bytes)) => Some(bytes),
             Some(Unindexed::Placed(place)) => self.read_at(id, place),
-            None => self.read_at(id, self.indexed(id)?),
+            None => None,
         }
+        // It may be moved to another pack between the lookup and the read.
+        .or_else(|| (0..2).find_map(|_| self.read_at(id, self.indexed(id)?)))
     }
 
-    pub fn index(&self, Packed { pack, end, mut chunks }: Packed) -> io::Result<()> {
+    pub fn index(&self, Packed { pack, end, is_last, mut chunks }: Packed) -> io::Result<()> {
         let _indexing = self.indexing.lock();
         let mut batch = self.index.batch();
         chunks.sort_unstable_by_key(|(id, place)| (*id, u32::MAX - place.offset));
@@ -175,7 +176,14 @@ impl Kept {
         batch.insert(Table::Packs, &pack, &end);
         batch.commit()?;
         chunks.iter().for_each(|(id, place)| self.unplace(id, *place));
+        if is_last {
+            self.close(pack, end);
+        }
         Ok(())
+    }
+
+    fn close(&self, pack: u64, length: u64) {
+        self.lengths.lock().insert(pack, length);
     }
 
     fn index_tail(&self, pack: u64, covered: u64, length: u64) -> io::Result<()> {
@@ -189,12 +197,22 @@ impl Kept {
             Err(error) if !device::is_damage(&error) => return Err(error),
             _ => {}
         }
-        self.index(Packed { pack, end: length, chunks: pack::scan(pack, covered as u32, &tail) })
+        let chunks = pack::scan(pack, covered as u32, &tail);
+        // An index that has never heard of this pack may be a new one, in place of one that held leases.
+        let mut batch = self.index.batch();
+        for (id, _) in chunks.iter().filter(|(id, _)| covered == 0 && self.lease_of(id).is_none()) {
+            batch.insert(Table::Leases, &key(id), &keel_machine::Kept::LOST_LEASE);
+        }
+        batch.commit()?;
+        self.index(Packed { pack, end: length, is_last: true, chunks })
     }
 
     fn indexed(&self, id: &ChunkId) -> Option<Place> {
-        let place: Place = self.index.get(Table::Chunks, &key(id))?;
-        self.exists(place).then_some(place)
+        let look = || self.index.get::<Place>(Table::Chunks, &key(id));
+        // Its pack may have been rewritten and deleted since the first look.
+        Some(look()?)
+            .filter(|place| self.exists(*place))
+            .or_else(|| look().filter(|place| self.exists(*place)))
     }
 
     fn exists(&self, place: Place) -> bool {
@@ -217,8 +235,12 @@ impl Kept {
     }
 
     fn forget(&self, id: &ChunkId, place: Place) {
-        tracing::warn!("chunk {:?} in pack {} is damaged, and is dropped", id.hash, place.pack);
         let _indexing = self.indexing.lock();
+        if !self.exists(place) {
+            // Its pack was rewritten while it was being read.
+            return;
+        }
+        tracing::warn!("chunk {:?} in pack {} is damaged, and is dropped", id.hash, place.pack);
         self.unplace(id, place);
         if self.indexed(id) == Some(place) {
             let mut batch = self.index.batch();
@@ -239,7 +261,7 @@ impl Kept {
         let number = {
             let mut lengths = self.lengths.lock();
             let number = lengths.last_key_value().map_or(1, |(last, _)| last + 1);
-            lengths.insert(number, u64::MAX);
+            lengths.insert(number, OPEN);
             number
         };
         let writer = Writer::create(&self.folder, number)?;
@@ -293,17 +315,23 @@ impl Packer {
         self.synced = self.flushed;
         let (writer, (_, first)) = self.writer.as_ref().zip(self.unindexed.first())?;
         let (pack, end) = (writer.number, writer.length);
-        if end >= PACK_BYTES {
-            self.writer = None;
-        } else if self.unindexed.len() < UNINDEXED_CHUNKS && end - u64::from(first.offset) < UNINDEXED_BYTES {
+        let is_due =
+            self.unindexed.len() >= UNINDEXED_CHUNKS || end - u64::from(first.offset) >= UNINDEXED_BYTES;
+        if !is_due && end < PACK_BYTES {
             return None;
         }
+        let is_last = end >= PACK_BYTES;
+        self.writer.take_if(|_| is_last);
         (self.flushed, self.synced) = (0, 0);
-        Some(Packed { pack, end, chunks: mem::take(&mut self.unindexed) })
+        Some(Packed { pack, end, is_last, chunks: mem::take(&mut self.unindexed) })
     }
 
     /// A copy counts only if this packer's next sync covers it, and if it has not rotted.
+    /// ⚠ The writer has pinned the chunk, so if it is not doomed by now it never will be.
     fn has_sound_copy(&self, id: &ChunkId) -> bool {
+        if self.kept.guard.lock().doomed == Some(*id) {
+            return false;
+        }
         let unindexed = self.kept.unindexed.lock().get(id).cloned();
         let place = match unindexed {
             Some(Unindexed::Placed(at)) if self.writer.as_ref().is_some_and(|w| w.number == at.pack) => {

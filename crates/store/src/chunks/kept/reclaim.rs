@@ -1,0 +1,220 @@
+//! Giving space back. A large chunk that is discarded becomes a hole at once. A small one shares its blocks
+//! with its neighbours, so it stays as waste until its pack is worth rewriting.
+//!
+//! ⚠ A pack is deleted only once every byte of it is accounted for, every chunk that the index placed in it
+//! is synced elsewhere, and the index that says so is synced. In any doubt, the pack stays.
+
+use std::collections::BTreeSet;
+use std::fs::{self, File};
+use std::io;
+use std::time::Duration;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use keel_proof::Time;
+use keel_proof::content::ChunkId;
+use keel_proof::limits::INLINE_BYTES;
+
+use super::{Kept, OPEN, PACK_BYTES, key};
+use crate::chunks::pack::{Labels, Place, Writer};
+use crate::device;
+use crate::index::{Batch, Table};
+
+/// A pack is rewritten once one part in this many is waste. So each byte freed costs three bytes written.
+const WASTE_ONE_IN: u64 = 4;
+
+/// What a hole leaves behind at its two ends, on average.
+const EDGE_BYTES: u64 = 4096;
+
+/// A step looks at this much of a pack, and is followed by a pause: 20 MiB a second at most.
+const STEP_BYTES: u64 = 1 << 20;
+const PAUSE: Duration = Duration::from_millis(50);
+const IDLE: Duration = Duration::from_secs(3);
+
+/// What has been discarded from one pack.
+#[derive(Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
+struct Loss {
+    waste: u64,
+    holes: u64,
+}
+
+/// Rewrites wasteful packs, one at a time.
+#[derive(Default)]
+pub struct Compactor {
+    victim: Option<(u64, Labels)>,
+    writer: Option<Writer>,
+    /// The packs that could not be read through. They are left alone until the next start.
+    doubtful: BTreeSet<u64>,
+}
+
+impl Kept {
+    /// Forgets an indexed chunk that is not pinned, and whose lease ended before `time`.
+    pub fn discard(&self, id: &ChunkId, time: Time) -> io::Result<Option<Place>> {
+        let _indexing = self.indexing.lock();
+        // A lease that cannot be read may be one that holds.
+        let unleased = self.index.try_get(Table::Leases, &key(id)).is_ok_and(|lease| lease < Some(time));
+        let place = self.indexed(id).filter(|_| unleased && !self.unindexed.lock().contains_key(id));
+        let Some(place) = place.filter(|_| self.doom(id)) else { return Ok(None) };
+        let mut batch = self.index.batch();
+        batch.remove(Table::Chunks, &key(id));
+        batch.remove(Table::Leases, &key(id));
+        self.count_loss(&mut batch, place);
+        batch.commit()?;
+        self.guard.lock().doomed = None;
+        Ok(Some(place))
+    }
+
+    /// Punches out chunks that were discarded. The index is synced first, or after a crash it could list a hole.
+    pub fn free(&self, places: &[Place]) -> io::Result<()> {
+        self.index.sync()?;
+        for place in places {
+            let range = u64::from(place.offset)..place.end();
+            match device::punch(&device::numbered(&self.folder, place.pack), range) {
+                Err(error) if error.kind() != io::ErrorKind::NotFound => {
+                    tracing::warn!("cannot free the space of a chunk in pack {}: {error}", place.pack);
+                }
+                _ => {}
+            }
+        }
+        Ok(())
+    }
+
+    /// Whether a pack of this length is worth rewriting.
+    fn is_wasteful(&self, pack: u64, length: u64) -> bool {
+        self.index.get(Table::Losses, &pack).is_some_and(|loss: Loss| loss.share_of(length) >= 1.0)
+    }
+
+    /// False if the chunk is pinned. From here on, whoever writes it makes a new copy.
+    fn doom(&self, id: &ChunkId) -> bool {
+        let mut guard = self.guard.lock();
+        guard.doomed = Some(*id).filter(|id| !guard.pins.hold(id));
+        guard.doomed.is_some()
+    }
+
+    fn count_loss(&self, batch: &mut Batch, place: Place) {
+        let mut loss: Loss = self.index.get(Table::Losses, &place.pack).unwrap_or_default();
+        let bytes = place.end() - u64::from(place.offset);
+        let holes = if place.is_worth_a_hole() { bytes - EDGE_BYTES } else { 0 };
+        (loss.waste, loss.holes) = (loss.waste + bytes - holes, loss.holes + holes);
+        batch.insert(Table::Losses, &place.pack, &loss);
+    }
+
+    /// Points the index at synced copies, except where a chunk was discarded or written again meanwhile.
+    fn relocate(&self, writer: &Writer, moves: &[(ChunkId, Place, Place)]) -> io::Result<()> {
+        let _indexing = self.indexing.lock();
+        let mut batch = self.index.batch();
+        for (id, old, new) in moves {
+            if self.index.try_get(Table::Chunks, &key(id))? == Some(*old) {
+                batch.insert(Table::Chunks, &key(id), new);
+            }
+        }
+        batch.insert(Table::Packs, &writer.number, &writer.length);
+        batch.commit()
+    }
+
+    fn delete_pack(&self, pack: u64) -> io::Result<()> {
+        self.index.sync()?;
+        // It keeps its number for as long as anyone may remember a place in it.
+        self.lengths.lock().insert(pack, 0);
+        fs::remove_file(device::numbered(&self.folder, pack))?;
+        self.readers.remove(&pack);
+        self.device.sync_folder(&self.folder)?;
+        let mut batch = self.index.batch();
+        batch.remove(Table::Packs, &pack);
+        batch.remove(Table::Losses, &pack);
+        batch.commit()
+    }
+}
+
+impl Place {
+    pub fn is_worth_a_hole(self) -> bool {
+        cfg!(target_os = "linux") && u64::from(self.size) > INLINE_BYTES
+    }
+}
+
+impl Loss {
+    /// 1 or more if a pack of this length is worth rewriting.
+    fn share_of(self, length: u64) -> f64 {
+        (self.waste * WASTE_ONE_IN) as f64 / length.saturating_sub(self.holes).max(1) as f64
+    }
+}
+
+impl Compactor {
+    /// Does a little, and tells how long to wait before the next step. An error is a failed write.
+    pub fn step(&mut self, kept: &Kept) -> io::Result<Duration> {
+        let Some((pack, mut labels)) = self.victim.take().or_else(|| self.choose(kept)) else {
+            return Ok(IDLE);
+        };
+        let Ok((live, is_last)) = next_live(kept, &mut labels) else {
+            tracing::warn!("pack {pack} cannot be read through, so its waste is not reclaimed");
+            self.doubtful.insert(pack);
+            return Ok(PAUSE);
+        };
+        self.copy(kept, &live)?;
+        if is_last {
+            kept.delete_pack(pack)?;
+        } else {
+            self.victim = Some((pack, labels));
+        }
+        Ok(PAUSE)
+    }
+
+    /// The most wasteful of the packs that nobody writes to, all of whose chunks are therefore indexed.
+    fn choose(&mut self, kept: &Kept) -> Option<(u64, Labels)> {
+        // Ours could otherwise stay open for ever.
+        if let Some(writer) = self.writer.take_if(|writer| kept.is_wasteful(writer.number, writer.length)) {
+            kept.close(writer.number, writer.length);
+        }
+        // Rewriting takes room before it gives any back, and a write that fails stops the server.
+        if device::space_under(&kept.folder).is_some_and(|space| space.free < 2 * PACK_BYTES) {
+            return None;
+        }
+        let share = |(pack, loss): (u64, Loss)| {
+            let length =
+                kept.lengths.lock().get(&pack).copied().filter(|length| ![0, OPEN].contains(length))?;
+            Some((loss.share_of(length), pack)).filter(|(share, _)| *share >= 1.0)
+        };
+        let losses = kept.index.all(Table::Losses).filter(|(pack, _)| !self.doubtful.contains(pack));
+        let (_, pack) = losses.filter_map(share).max_by(|a, b| a.0.total_cmp(&b.0))?;
+        let labels =
+            File::open(device::numbered(&kept.folder, pack)).and_then(|file| Labels::new(pack, file));
+        labels.inspect_err(|_| _ = self.doubtful.insert(pack)).ok().map(|labels| (pack, labels))
+    }
+
+    fn copy(&mut self, kept: &Kept, live: &[Live]) -> io::Result<()> {
+        if live.is_empty() {
+            return Ok(());
+        }
+        let mut writer = self.writer.take().map_or_else(|| kept.create_pack(), Ok)?;
+        let moves = live.iter().map(|(id, old, bytes)| Ok((*id, *old, writer.append(id, bytes)?)));
+        let moves: Vec<_> = moves.collect::<io::Result<_>>()?;
+        kept.device.sync(&*writer.flush()?)?;
+        kept.relocate(&writer, &moves)?;
+        if writer.length < PACK_BYTES {
+            self.writer = Some(writer);
+        } else {
+            kept.close(writer.number, writer.length);
+        }
+        Ok(())
+    }
+}
+
+type Live = (ChunkId, Place, keel_proof::Blob);
+
+/// The chunks in the next stretch of a pack that the index places there, and whether the pack ends with it.
+fn next_live(kept: &Kept, labels: &mut Labels) -> io::Result<(Vec<Live>, bool)> {
+    let (mut live, mut bytes) = (Vec::new(), 0);
+    while bytes < STEP_BYTES {
+        let Some((id, place)) = labels.next()? else { return Ok((live, true)) };
+        bytes += place.end() - u64::from(place.offset);
+        let is_here = || Ok::<_, io::Error>(kept.index.try_get(Table::Chunks, &key(&id))? == Some(place));
+        if is_here()? {
+            match kept.read_at(&id, place) {
+                Some(content) => live.push((id, place, content)),
+                // A damaged chunk has been forgotten by now. Any other failure may pass.
+                None if is_here()? => return Err(io::ErrorKind::Interrupted.into()),
+                None => {}
+            }
+        }
+    }
+    Ok((live, false))
+}

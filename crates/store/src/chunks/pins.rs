@@ -1,0 +1,47 @@
+//! The chunks that may not be discarded just now, whatever the collector has found.
+//!
+//! Every save pins a chunk, so pins are in memory only, and cost no more than an insert. After a restart
+//! the ring pins again what it finds in its log, before the depot hears of it.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use keel_machine::Pinned;
+use keel_proof::content::ChunkId;
+use keel_proof::{KeyRange, RingId, Time};
+
+/// Pins are released this many microseconds' worth at a time.
+const SPAN: u64 = 4_000_000;
+
+#[derive(Clone, Default)]
+pub struct Pins(BTreeMap<(RingId, u64), Span>);
+
+#[derive(Clone, Default)]
+struct Span {
+    /// By the start of their hashes. One that is taken for another is only spared a little longer.
+    chunks: BTreeSet<u64>,
+    ranges: Vec<KeyRange>,
+}
+
+impl Pins {
+    pub fn pin(&mut self, ring: RingId, time: Time, pinned: &Pinned) {
+        let span = self.0.entry((ring, time.0 / SPAN)).or_default();
+        match pinned {
+            Pinned::Chunks(chunks) => span.chunks.extend(chunks.iter().map(start_of)),
+            Pinned::All(range) => span.ranges.push(range.clone()),
+        }
+    }
+
+    pub fn release(&mut self, ring: RingId, before: Time) {
+        self.0.retain(|(of, span), _| *of != ring || *span >= before.0 / SPAN);
+    }
+
+    pub fn hold(&self, chunk: &ChunkId) -> bool {
+        self.0.values().any(|Span { chunks, ranges }| {
+            chunks.contains(&start_of(chunk)) || ranges.iter().any(|range| range.meets(chunk.project))
+        })
+    }
+}
+
+fn start_of(chunk: &ChunkId) -> u64 {
+    u64::from_le_bytes(*chunk.hash.0.first_chunk().expect("a hash has eight bytes"))
+}

@@ -1,0 +1,125 @@
+//! Small chunks give their space back, and take no other chunk with them.
+
+use std::os::unix::fs::FileExt;
+use std::time::{Duration, Instant};
+
+use keel_machine::{Disk, Kept, Part, Pinned, Write};
+use keel_proof::{Role, Time};
+
+use crate::files_in;
+use crate::fixture::{RING, Running, Server, chunk};
+use crate::leases::space;
+
+const CHUNKS: u64 = 2000;
+const SIZE: usize = 1500;
+const LATER: Time = Time(60_000_000);
+
+/// A stopped primary with one pack. Its first chunk is large.
+fn packed() -> Server {
+    let server = Server::new(Role::Primary);
+    let running = server.start();
+    (0..CHUNKS).for_each(|number| running.save(number));
+    running.sync(Part::Ring);
+    server
+}
+
+fn nth(number: u64) -> (keel_proof::content::ChunkId, keel_proof::Blob) {
+    chunk(number, if number == 0 { 100_000 } else { SIZE })
+}
+
+impl Running {
+    fn save(&self, number: u64) {
+        let (id, bytes) = nth(number);
+        self.store.write(Part::Ring, Write::Pin(RING, LATER, Pinned::Chunks(vec![id])));
+        self.store.write(Part::Ring, Write::Chunk(id, bytes));
+    }
+
+    fn discard(&self, number: u64) {
+        self.store.write(Part::Depot, Write::Discard(nth(number).0, LATER));
+    }
+
+    fn readable(&self) -> Vec<u64> {
+        (0..CHUNKS).filter(|number| self.store.chunk(&nth(*number).0).is_some()).collect()
+    }
+}
+
+fn wait_until(mut condition: impl FnMut() -> bool) {
+    let began = Instant::now();
+    while !condition() {
+        assert!(began.elapsed() < Duration::from_secs(120), "it never happened");
+        std::thread::sleep(Duration::from_millis(5));
+    }
+}
+
+#[test]
+fn a_wasteful_pack_is_rewritten_while_its_other_chunks_stay_readable() {
+    let server = packed();
+    let (running, first) = (server.start(), files_in(&server.path("packs")).remove(0));
+    let (survivors, waste): (Vec<_>, Vec<_>) = (0..CHUNKS).partition(|number| number % 4 == 1);
+    waste.into_iter().for_each(|number| running.discard(number));
+    wait_until(|| {
+        assert!(survivors.iter().all(|number| running.store.keeps(&nth(*number).0)));
+        !first.exists()
+    });
+    assert!(space(&server) < CHUNKS * SIZE as u64 * 3 / 10);
+    assert_eq!(running.readable(), survivors);
+    drop(running);
+    assert_eq!(server.start().readable(), survivors);
+}
+
+#[test]
+fn a_pack_with_a_damaged_label_is_left_alone() {
+    let server = packed();
+    drop(server.start());
+    let first = files_in(&server.path("packs")).remove(0);
+    std::fs::File::options().write(true).open(&first).unwrap().write_at(b"rot", 30).unwrap();
+    let running = server.start();
+    (1..CHUNKS / 2).for_each(|number| running.discard(number));
+    drop(running);
+    // A compactor looks for work as it starts, and finishes that step before it stops.
+    drop(server.start());
+    assert_eq!(server.start().readable(), Vec::from_iter(CHUNKS / 2..CHUNKS));
+    assert_eq!(files_in(&server.path("packs")), [first]);
+}
+
+#[test]
+fn a_chunk_that_is_saved_again_while_it_is_being_discarded_is_kept() {
+    let server = packed();
+    let running = server.start();
+    let (store, step) = (&running.store, std::sync::Barrier::new(2));
+    std::thread::scope(|scope| {
+        scope.spawn(|| {
+            for id in (0..CHUNKS).map(|number| nth(number).0) {
+                step.wait();
+                store.write(Part::Depot, Write::Discard(id, LATER));
+            }
+        });
+        for number in 0..CHUNKS {
+            step.wait();
+            running.save(number);
+            store.sync(Part::Ring, keel_machine::Ticket(number));
+        }
+    });
+    drop(running);
+    assert_eq!(server.start().readable().len() as u64, CHUNKS);
+}
+
+#[test]
+fn a_pin_spares_a_chunk_until_it_is_released() {
+    let (server, id) = (packed(), nth(1).0);
+    let running = server.start();
+    running.store.write(Part::Ring, Write::Pin(RING, LATER, Pinned::Chunks(vec![id])));
+    for (before, kept) in [(LATER, true), (Time(2 * LATER.0), false)] {
+        running.store.write(Part::Depot, Write::Unpin(RING, before));
+        running.discard(1);
+        assert_eq!(running.store.keeps(&id), kept);
+    }
+}
+
+#[test]
+fn a_rebuilt_index_says_that_it_has_lost_the_leases() {
+    let (server, id) = (packed(), nth(1).0);
+    server.start().store.write(Part::Depot, Write::Lease(id, LATER));
+    std::fs::remove_dir_all(server.path("index")).unwrap();
+    assert_eq!(server.start().store.kept(&id).unwrap().lease, Some(Kept::LOST_LEASE));
+}
