@@ -47,7 +47,7 @@ struct Memory {
 
 impl Document for Memory {
     const KIND: &'static str = "memory";
-    const FORMAT: u32 = 1;
+    const FORMAT: u32 = 2;
 }
 
 impl Profile {

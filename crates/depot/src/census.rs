@@ -23,8 +23,6 @@ use crate::Periods;
 use crate::gather::{Failure, Gathering, Progress, Shift, Terms};
 use crate::yard::Yard;
 
-/// About 5,000 versions or chunks a second.
-const TICK: Duration = Duration::from_millis(50);
 const STEPS: usize = 256;
 
 const SOON: Duration = Duration::from_secs(1);
@@ -43,8 +41,7 @@ pub struct Census {
     unsynced: BTreeMap<RingId, (Ticket, Stocktaking)>,
     next_tick: Instant,
     salt: Hash,
-    rest: Duration,
-    grace: Duration,
+    periods: Periods,
 }
 
 struct Pass {
@@ -69,9 +66,9 @@ struct Needed {
 }
 
 impl Census {
-    pub fn new(salt: Hash, Periods { rest, grace, .. }: Periods) -> Self {
+    pub fn new(salt: Hash, periods: Periods) -> Self {
         let (last, due, unsynced, next_tick) = Default::default();
-        Self { last, due, pass: None, unsynced, next_tick, salt, rest, grace }
+        Self { last, due, pass: None, unsynced, next_tick, salt, periods }
     }
 
     /// For blocks that have become final. Their versions may lie behind a pass that is under way.
@@ -95,7 +92,10 @@ impl Census {
         out: &mut Vec<Action>,
     ) {
         let Some(snapshot) = yard.seats.get(ring) else { return };
-        out.push(Action::Write(Write::Unpin(ring, time.min(snapshot.certificate.head.time) - self.grace)));
+        out.push(Action::Write(Write::Unpin(
+            ring,
+            time.min(snapshot.certificate.head.time) - self.periods.grace,
+        )));
         if let (Some((before, counted)), Ok(released)) =
             (self.last.get(&ring), snapshot.state.released_bytes())
             && released.wrapping_sub(*before) > counted / RELEASED_ONE_IN
@@ -117,14 +117,14 @@ impl Census {
         if let Some(pass) = self.pass.as_mut().filter(|pass| pass.ring == ring) {
             pass.found.lacking += 1;
         }
-        self.schedule(ring, now + AFTER_FAILURE.min(self.rest));
+        self.schedule(ring, now + AFTER_FAILURE.min(self.periods.rest));
     }
 
     pub fn poll(&mut self, now: Instant, yard: &mut Yard, out: &mut Vec<Action>) {
         if self.deadline().is_none_or(|at| now < at) {
             return;
         }
-        self.next_tick = now + TICK;
+        self.next_tick = now + self.periods.tick;
         let Some(mut pass) = self.pass.take().or_else(|| self.begin(yard)) else { return };
         let Some(snapshot) = yard.seats.get(pass.ring).cloned() else { return };
         let (counting, whole) = (pass.count(now, &snapshot, yard, out), pass.found.lacking == 0);
@@ -135,7 +135,10 @@ impl Census {
         if counting || (whole && pass.sweep(&snapshot, yard, out)) {
             self.pass = Some(pass);
         } else {
-            self.schedule(pass.ring, now + if whole { self.rest } else { AFTER_FAILURE.min(self.rest) });
+            self.schedule(
+                pass.ring,
+                now + if whole { self.periods.rest } else { AFTER_FAILURE.min(self.periods.rest) },
+            );
         }
     }
 

@@ -58,6 +58,8 @@ pub struct Periods {
     pub rest: Duration,
     /// By the ring's time: how long a block's content outlasts its checkpoint, for members that catch up.
     pub grace: Duration,
+    /// Between two steps of a census. The default comes to about 5,000 versions or chunks a second.
+    pub tick: Duration,
 }
 
 impl Default for Periods {
@@ -66,6 +68,7 @@ impl Default for Periods {
             lease: Duration::from_secs(48 * 3600),
             rest: Duration::from_secs(3600),
             grace: Duration::from_secs(20),
+            tick: Duration::from_millis(50),
         }
     }
 }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 use std::time::Duration;
 
-use keel_machine::{Action, Context, Event, Input, Instant, Machine, Notice, Now, Peer, Recovered};
+use keel_machine::{Action, Context, Event, Input, Instant, Machine, Notice, Now, Peer, Recovered, Write};
 use keel_proof::{Attestation, Claim, Hash, Receipt, RingId, Seal, SecretKey, ServerId};
 use keel_wire::Message;
 use keel_wire::admin::Report;
@@ -42,6 +42,8 @@ pub struct Primary {
     stop_at: Option<Instant>,
     /// Whether the log has been brought level with what was recovered.
     started: bool,
+    /// What recovery pinned, until the first step passes it on.
+    pins: Vec<Action>,
 }
 
 struct Shared {
@@ -79,8 +81,9 @@ impl Primary {
             key_is_new: seed.is_none(),
             stop_at: None,
             started: false,
+            pins: Vec::new(),
         };
-        // Recovery only repeats what was done before, so its actions are dropped.
+        // Recovery only repeats what was done before, so its actions are dropped. Pins do not last, though.
         let mut repeated = Vec::new();
         let step = &mut primary.shared.step(now, &mut repeated);
         for snapshot in &recovered.snapshots {
@@ -93,7 +96,8 @@ impl Primary {
                 seat.recover(step, log);
             }
         }
-        primary
+        repeated.retain(|action| matches!(action, Action::Write(Write::Pin(..))));
+        Self { pins: repeated, ..primary }
     }
 
     fn on_message(&mut self, now: Now, from: Peer, message: ToRing, out: &mut Vec<Action>) {
@@ -232,6 +236,7 @@ impl Primary {
     }
 
     fn start(&mut self, now: Now, out: &mut Vec<Action>) {
+        out.append(&mut self.pins);
         if std::mem::replace(&mut self.started, true) {
             return;
         }

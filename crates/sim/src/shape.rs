@@ -27,6 +27,8 @@ pub struct Shape {
     pub twins: Vec<ServerId>,
     pub sign_time: Duration,
     pub sync_time: Duration,
+    /// A long one stands in for a ring with very many versions.
+    pub census_tick: Duration,
 }
 
 impl Shape {
@@ -40,6 +42,7 @@ impl Shape {
             twins: Vec::new(),
             sign_time: Duration::ZERO,
             sync_time: Duration::from_millis(1),
+            census_tick: Duration::from_millis(50),
         }
     }
 

@@ -3,7 +3,7 @@
 
 use keel_machine::Disk;
 use keel_proof::content::{ChunkId, Content, Need, Walk, split};
-use keel_proof::{Op, Outcome, ProjectId, ServerId};
+use keel_proof::{Key, Op, Outcome, ProjectId, ServerId, VersionNumber};
 
 use super::{Suspects, Verdict, require};
 use crate::history::{Ask, Call, History};
@@ -12,11 +12,14 @@ use crate::world::SimulatedDisk;
 /// The chunks that this call was told are saved.
 pub fn saved_chunks(history: &History, call: &Call) -> Vec<ChunkId> {
     let original = history.original(call);
-    let (Some(Outcome::Saved(_)), Ask::Save(key, bytes, _), Some(signed)) =
+    let (Some(Outcome::Saved(number)), Ask::Save(key, bytes, _), Some(signed)) =
         (call.outcome(), &original.ask, &original.signed)
     else {
         return Vec::new();
     };
+    if may_have_expired(history, key, number) {
+        return Vec::new();
+    }
     let hashes = match signed.request().op {
         // There are no bytes to keep, and a member that copies a state stores no chunk for them.
         _ if bytes.is_empty() => Vec::new(),
@@ -24,6 +27,18 @@ pub fn saved_chunks(history: &History, call: &Call) -> Vec<ChunkId> {
         _ => split(bytes.clone()).1.iter().map(|chunk| chunk.hash).collect(),
     };
     hashes.into_iter().map(|hash| ChunkId { project: key.project, hash }).collect()
+}
+
+/// No run lasts the default thirty days. So only a project that was given limits of its own drops a version,
+/// and then only one that is known to have been replaced.
+fn may_have_expired(history: &History, key: &Key, number: VersionNumber) -> bool {
+    let limits =
+        |call: &Call| matches!(&call.ask, Ask::Administer(of, Op::Configure(_)) if of.project == key.project);
+    let replaces = |call: &Call| {
+        matches!(&history.original(call).ask, Ask::Save(of, ..) | Ask::Delete(of, _) if of == key)
+            && matches!(call.outcome(), Some(Outcome::Saved(later)) if later > number)
+    };
+    history.calls.iter().any(limits) && history.calls.iter().any(replaces)
 }
 
 /// A faulty member counts as having a copy, since it is among the f that may not. All but 2f+1

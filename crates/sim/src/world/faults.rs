@@ -42,7 +42,15 @@ impl Sim {
             };
             host.started = self.agenda.now;
             let (now, disk, dice) = (host.clock(host.started), host.disk.clone(), host.dice.fork());
-            host.process = Some(Process::start(now, context, disk, &host.adversary, dice, &mut effects));
+            host.process = Some(Process::start(
+                now,
+                context,
+                disk,
+                &host.adversary,
+                self.shape.census_tick,
+                dice,
+                &mut effects,
+            ));
             self.take_effect(index, effects);
         }
         self.tell_users(server, true);

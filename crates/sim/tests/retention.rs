@@ -1,0 +1,169 @@
+//! The collector frees what has expired, and never what a kept version or an uncertified block needs.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use keel_client::core::Recency;
+use keel_proof::{Blob, Condition, Found, Hash, Op, Outcome, Phase, ServerId, Settings, VersionNumber};
+use keel_sim::{Ask, CallId, Detail, Dice, Node, Shape, Sim, Told};
+use keel_wire::Message;
+use keel_wire::ring::{ToMember, ToRing};
+
+const NO_HISTORY: Settings = Settings { keep_seconds: None, keep_versions: Some(0), quota: None };
+
+fn secs(seconds: u64) -> Duration {
+    Duration::from_secs(seconds)
+}
+
+fn cluster(seed: u64, census_tick: Duration, settings: Settings) -> Sim {
+    let shape = Shape { secondaries: Vec::new(), census_tick, ..Shape::tolerating(1) };
+    let mut sim = Sim::new(seed, shape, Detail::Nothing);
+    let call = sim.ask(0, Ask::Administer(sim.file(""), Op::Configure(settings)));
+    saved(&mut sim, call);
+    sim
+}
+
+fn begin_save(sim: &mut Sim, path: &str, bytes: &[u8]) -> CallId {
+    sim.ask(1, Ask::Save(sim.file(path), bytes.to_vec().into(), Condition::Always))
+}
+
+#[track_caller]
+fn saved(sim: &mut Sim, call: CallId) {
+    let call = sim.wait(call);
+    assert!(matches!(call.outcome(), Some(Outcome::Saved(_))), "{:?}", call.ended);
+}
+
+#[track_caller]
+fn save(sim: &mut Sim, path: &str, bytes: &[u8]) {
+    let call = begin_save(sim, path, bytes);
+    saved(sim, call);
+}
+
+fn holders(sim: &Sim, bytes: &[u8]) -> usize {
+    let hash = Hash::of_bytes(bytes);
+    sim.shape.primaries().into_iter().filter(|server| sim.holds(*server, sim.projects[0], hash)).count()
+}
+
+/// Looks after every event, since a member that dropped a chunk would soon fetch it again.
+#[track_caller]
+fn keeps_for(sim: &mut Sim, time: Duration, copies: usize, contents: &[&[u8]]) {
+    let lost = sim.run_until(time, |sim| contents.iter().any(|bytes| holders(sim, bytes) < copies));
+    assert!(!lost, "a needed chunk was collected at {:?}", sim.now());
+}
+
+#[test]
+fn an_old_version_expires_provably_and_its_chunk_goes_unless_another_version_shares_it() {
+    let mut sim =
+        cluster(1, Duration::from_millis(50), Settings { keep_seconds: Some(40), ..Settings::default() });
+    for (path, bytes) in [("a", "alone"), ("a", "shared"), ("a", "latest"), ("b", "shared")] {
+        save(&mut sim, path, bytes.as_bytes());
+    }
+    sim.run_for(secs(1));
+    keeps_for(&mut sim, secs(38), 4, &[b"alone", b"shared", b"latest"]);
+    keeps_for(&mut sim, secs(30), 4, &[b"shared", b"latest"]);
+    assert_eq!(holders(&sim, b"alone"), 0);
+    let version = Some(VersionNumber(1));
+    let read = sim.call(2, Ask::Read { key: sim.file("a"), version, range: 0..9, recency: Recency::Fresh });
+    assert!(
+        matches!(read.told(), Some(Told::Found(found, _)) if found.value == Found::Gone(VersionNumber(1)))
+    );
+    assert_eq!(sim.check(), Ok(()));
+}
+
+/// Two chunks become garbage, and at once a block that cannot be certified saves one of them again.
+fn with_a_block_that_hangs() -> (Sim, CallId) {
+    let mut sim = cluster(1, Duration::from_millis(50), NO_HISTORY);
+    save(&mut sim, "a", b"again");
+    save(&mut sim, "b", b"garbage");
+    sim.run_for(secs(30));
+    let calls = ["a", "b"].map(|path| begin_save(&mut sim, path, b"new"));
+    calls.into_iter().for_each(|call| saved(&mut sim, call));
+    sim.run_for(Duration::from_millis(200));
+    assert_eq!(holders(&sim, b"again"), 4);
+    sim.lose(|_, _, message| match message {
+        Message::Ring(ToRing::Member { message: ToMember::Vote(vote), .. }) => vote.phase == Phase::Commit,
+        // The view stays, so that the block is not proposed, and its content written, a second time.
+        Message::Ring(ToRing::Member { message: ToMember::Complain(_), .. }) => true,
+        _ => false,
+    });
+    let call = begin_save(&mut sim, "c", b"again");
+    (sim, call)
+}
+
+#[test]
+fn a_chunk_that_only_an_uncertified_block_needs_is_spared() {
+    let (mut sim, call) = with_a_block_that_hangs();
+    keeps_for(&mut sim, secs(20), 4, &[b"again"]);
+    assert_eq!(holders(&sim, b"garbage"), 0);
+    sim.reconnect();
+    saved(&mut sim, call);
+    keeps_for(&mut sim, secs(40), 4, &[b"again"]);
+    assert_eq!(sim.check(), Ok(()));
+}
+
+#[test]
+fn it_is_spared_after_a_restart_too() {
+    let (mut sim, _) = with_a_block_that_hangs();
+    sim.run_for(secs(1));
+    sim.cut_power(ServerId(2));
+    sim.start(ServerId(2));
+    keeps_for(&mut sim, secs(40), 4, &[b"again"]);
+    assert_eq!(holders(&sim, b"garbage"), 0);
+}
+
+#[test]
+fn bytes_that_are_saved_again_behind_a_census_are_spared() {
+    // The counting and the sweep of one census lie further apart than a pin lasts.
+    let tick = secs(40);
+    for wait in (0..4).map(|ticks| tick * ticks) {
+        let mut sim = cluster(1, tick, NO_HISTORY);
+        for bytes in ["again", "garbage", "new"] {
+            save(&mut sim, "z", bytes.as_bytes());
+        }
+        // The simulator's first census may have begun already. These waits reach each stage of a later one.
+        sim.run_for(wait + secs(45));
+        save(&mut sim, "a", b"again");
+        sim.run_for(secs(1));
+        keeps_for(&mut sim, tick * 5, 4, &[b"again", b"new"]);
+        assert_eq!(holders(&sim, b"garbage"), 0);
+    }
+}
+
+/// A few contents go round a few files, while one member at a time is away.
+fn churn(seed: u64) -> u64 {
+    let mut dice = Dice::new(seed);
+    let settings = dice.pick(&[NO_HISTORY, Settings { keep_seconds: Some(3), ..Settings::default() }]);
+    let mut sim = cluster(seed, Duration::from_millis(dice.pick(&[50, 3_000, 15_000])), settings);
+    let pool: Vec<Blob> = (0..8).map(|_| dice.bytes(100).into()).collect();
+    let mut latest = BTreeMap::new();
+    for _ in 0..10 {
+        let (server, away) = (ServerId(dice.below(4) as u32), dice.below(6));
+        match away {
+            0 => sim.cut_power(server),
+            1 => sim.kill(server),
+            2 => sim.isolate(&[Node::Server(server)]),
+            _ => {}
+        }
+        for _ in 0..dice.pick(&[1, 3, 70]) {
+            let (path, bytes) = (dice.pick(&["a", "b", "c"]), &pool[dice.below(pool.len())]);
+            save(&mut sim, path, bytes);
+            latest.insert(path, &bytes[..]);
+        }
+        let needed = Vec::from_iter(latest.values().copied());
+        keeps_for(&mut sim, dice.millis(0..25_000), 3, &needed);
+        sim.reconnect();
+        sim.start(server);
+        keeps_for(&mut sim, secs(5), 3, &needed);
+    }
+    for (path, bytes) in latest {
+        let read = sim.call(2, Ask::read(sim.file(path), Recency::Fresh));
+        assert!(matches!(read.told(), Some(Told::Found(_, read)) if read[..] == *bytes), "seed {seed}");
+    }
+    assert_eq!(sim.check(), Ok(()), "seed {seed}");
+    sim.rare.get("chunk collected").copied().unwrap_or(0)
+}
+
+#[test]
+fn recurring_content_outlives_crashes_and_copies_under_short_retention() {
+    assert!((0..12).map(churn).sum::<u64>() > 100);
+}
