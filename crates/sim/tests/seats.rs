@@ -452,31 +452,32 @@ fn a_rolling_restart_hands_leadership_over_first() {
     }
 }
 
-/// Only the two leavers and a member that then fails have the file when the seats move.
+/// The leaver is one of just 2f+1 that have the file when its seat moves.
 #[test]
 fn leavers_keep_a_recent_file_until_their_successors_have_fetched_it() {
-    let mut sim = cluster(1, [0, 3]);
-    let joiners = [sim.shape.spare(0), sim.shape.spare(1)].map(Node::Server);
+    let (mut sim, leaver) = (cluster(1, [0]), ServerId(0));
+    let joiner = Node::Server(sim.shape.spare(0));
     let is_content = move |to, message: &Message| {
-        matches!(message, Message::Depot(_)) && (to == Node::Server(ServerId(2)) || joiners.contains(&to))
+        matches!(message, Message::Depot(_)) && (to == Node::Server(ServerId(2)) || to == joiner)
     };
-    begin_replacing(&mut sim, servers([0, 3]));
-    // The joiners take stock, and their requests to join are held back until the file is saved.
+    begin_replacing(&mut sim, vec![leaver]);
+    // The joiner takes stock, and its request to join is held back until the file is saved.
     sim.lose(move |from, to, message| {
         is_content(to, message)
-            || joiners.contains(&from) && matches!(between_members(message), Some(ToMember::Forward { .. }))
+            || from == joiner && matches!(between_members(message), Some(ToMember::Forward { .. }))
     });
     sim.run_for(secs(10));
     let latest = save(&mut sim, 1, LARGE);
     sim.reconnect();
     sim.lose(move |_, to, message| is_content(to, message));
-    assert!(sim.run_until(JOB, |sim| !sim.members(RING).contains(&ServerId(0))
-        && !sim.members(RING).contains(&ServerId(3))));
+    assert!(sim.run_until(JOB, |sim| !sim.members(RING).contains(&leaver)));
     sim.run_for(secs(10));
     assert_eq!(sim.check(), Ok(()));
 
-    sim.wipe(ServerId(1));
+    // Now only the leaver will give it to the others.
     sim.reconnect();
-    assert!(sim.run_until(JOB, |sim| sim.holds_nothing_of(ServerId(0), sim.projects[0])));
+    let withholders = servers([1, 3]).into_iter().map(Node::Server).collect::<Vec<_>>();
+    sim.lose(move |from, _, message| matches!(message, Message::Depot(_)) && withholders.contains(&from));
+    assert!(sim.run_until(JOB, |sim| sim.holds_nothing_of(leaver, sim.projects[0])));
     audit(&mut sim, latest);
 }
