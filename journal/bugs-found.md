@@ -159,3 +159,13 @@ The storms had missed all of them, since no planned attack sends just these mess
   and was killed, and came back without the key that the ring had seated.
 - **Fix.** A new key is synced at once, and no epoch is asked for until it is.
 - **Test.** `a_new_key_outlives_a_crash_just_after_it_was_asked_for` in `crates/sim/tests/restarts.rs`.
+
+## A ring stopped for good when all its members were replaced at once
+
+- **Symptom.** Draining all four founders left the new members asking each other for a copy every two seconds.
+- **Cause.** A joiner trails the ring a little, so only the leavers held the handover's block, and members fetch only
+  from members. The content of the last saves could have gone the same way.
+- **Fix.** At most f members leave in one handover. The plan gives them up one at a time.
+- **Test.** `more_than_f_members_cannot_leave_at_once` in `crates/sim/tests/seats.rs`. It was found by
+  `a_cluster_grows_and_shrinks_until_no_founder_is_left` in `crates/cli/tests/cluster/operations.rs`, whose log also showed a
+  leaver erasing its key when the first of its rings had gone on without it. It now waits for the last.

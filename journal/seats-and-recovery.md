@@ -40,3 +40,44 @@ waits until f+1 survivors hold the chosen head before anyone signs it, in case t
 - We meant a server to erase its voting key whenever it left any ring. But one key serves all of a server's rings,
   and it cannot vote in the others until they admit the new one. In a ring of four that has already lost a site,
   that would have cost the quorum for good. A server erases its key when it has left its last ring.
+
+## What review and the first runs changed
+
+The first version of all this was written without being run. Reading it against the tree and the depot showed these,
+each of which now has a scenario in `crates/sim/tests/seats.rs`:
+
+- **A recovered ring could not start.** Its new members copy a state from before the recovery, and the copier turned
+  down every offer from an epoch that had ended.
+- **A joiner that caught up by blocks never got the large content,** since the depot worked only for members. It now
+  works for guests too, and a joiner asks for its seat only after a census.
+- **A ring could not grow.** A mandate swapped one member for one, and 5 and 6 are no sizes for a ring. It now names
+  the whole next membership. Each joiner reports ready, and the last one's request is the handover.
+- **An epoch could get two successors.** If the highest prepared head is a handover, someone may hold its certificate
+  and be in the next epoch already, for good. We thought of letting a recovery override a handover, but a server sends
+  only what follows the asker's epoch, so such a client would never be shown it. Instead the recovery takes two epochs.
+  The first has members who do not exist, so that a liar who passes on only that one can start nothing. For the same
+  reason, a recovery that is run again uses the order that it signed the first time.
+
+The jobs are ordinary async functions over a four-method `Line`. The simulator polls them, so the code that
+`keel admin` runs is what a quarter of the storms run.
+
+## How a retired ring is kept from passing as current
+
+The catalog keeps each ring's newest committee, and a client starts its lineage there instead of at the founding.
+
+| who tells the catalog | verdict |
+|---|---|
+| The administrators, by an order | Another round of signatures after every move, and an interrupted job would leave it undone. |
+| Anyone, by showing the successions | Chosen. The catalog checks them from the committee that it last recorded. |
+
+| if the catalog has no recent head | verdict |
+|---|---|
+| Refuse to use any ring | One ring's outage would stop all 12,000 users. |
+| Go on, and ask again in a minute | Chosen. A thief then needs 2f+1 old keys *and* to keep the client from the catalog. |
+
+A client asks before it first uses a ring and hourly after that, and a secondary at its own site can answer. It also
+asks when an operation is 2 s late, which is how it finds a ring whose members have all changed. The record lists the
+ring's recoveries too, or a client that starts there could not tell that it had seen more than one kept.
+
+Not done: the design gives the catalog's members keys of their own, erased with each epoch. They have one key for all
+their rings. An invitation carries the catalog's successions, so at least a new user starts from the present.

@@ -71,7 +71,7 @@ impl Remote {
             let mut calls = calls.lock().expect("no holder panics");
             match event {
                 LinkEvent::Message(Message::Reply(tag, reply)) => {
-                    _ = calls.open.remove(&(to, tag)).map(|call| call.send(reply));
+                    _ = calls.open.remove(&(to, tag)).map(|call| call.send(reply).is_ok());
                 }
                 LinkEvent::Message(_) | LinkEvent::Down(LinkError::Idle) => {}
                 LinkEvent::Up => _ = calls.troubles.remove(&to),

@@ -2,15 +2,15 @@
 
 use std::cell::RefCell;
 use std::rc::Rc;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use keel_admin::{Error as JobError, Exhibit};
+use keel_admin::{Authority, Error as JobError, Exhibit};
 use keel_adversary::Attack;
 use keel_client::Error;
 use keel_client::core::Recency;
 use keel_proof::{Blob, Certificate, Claim, Condition, Document, Hash, Head, Outcome, Phase, Quorum, RingId};
-use keel_proof::{Seal, ServerId, SiteId, VersionNumber};
+use keel_proof::{Command, Order, Seal, ServerId, SiteId, VersionNumber};
 use keel_sim::{Ask, CallId, DAWN, Detail, Job, Node, Shape, Sim, Told, key};
 use keel_wire::Message;
 use keel_wire::reply::Reply;
@@ -312,6 +312,53 @@ fn a_recovery_chooses_its_head_only_after_the_fence() {
     assert!(sim.finish(&job, JOB).expect("the job ends").unwrap().iter().all(Result::is_ok));
     assert_eq!(save(&mut sim, 0, 100), number.next());
     audit(&mut sim, number.next());
+}
+
+/// Remembers what it signs, as an administrator's profile does.
+#[derive(Clone, Default)]
+struct Archive(Arc<Mutex<Vec<Order>>>);
+
+impl Authority for Archive {
+    fn sign(&self, orders: Vec<Order>) -> Result<Vec<Order>, JobError> {
+        let signed = vec![key("administrator", 0)].sign(orders)?;
+        let recoveries = signed.iter().filter(|order| matches!(order.command, Command::Recover { .. }));
+        self.0.lock().unwrap().extend(recoveries.cloned());
+        Ok(signed)
+    }
+
+    fn recoveries(&self) -> Vec<Order> {
+        self.0.lock().unwrap().clone()
+    }
+}
+
+#[test]
+fn a_recovery_that_is_run_again_signs_no_second_successor() {
+    let (mut sim, archive) = (cluster(1, [1, 1, 2]), Archive::default());
+    let begin = |sim: &mut Sim| {
+        let archive = archive.clone();
+        sim.operate(async move |operator| {
+            let plans = operator.plan_recovery(&operator.survey().await, &servers([1, 2]));
+            operator.recover(&archive, &Vec::from_iter(plans.into_values().flatten()), |_| {}).await
+        })
+    };
+    save(&mut sim, 0, 100);
+    let (late, chosen) = (sim.shape.spare(0), sim.shape.spare(1));
+    [ServerId(1), ServerId(2), late].into_iter().for_each(|server| sim.kill(server));
+    // For all that the operator knows, a liar has the signed order.
+    sim.lose(|_, _, message| {
+        matches!(message, Message::Ring(ToRing::Obey(_, it)) if matches!(it.mandate.order.command, Command::Recover { .. }))
+    });
+    begin(&mut sim);
+    assert!(sim.run_until(JOB, |_| archive.recoveries().len() == 2));
+    sim.operate(async |_| {});
+    sim.run_for(secs(1));
+    sim.reconnect();
+    sim.start(late);
+
+    let job = begin(&mut sim);
+    assert!(sim.finish(&job, JOB).expect("the job ends").unwrap().iter().all(Result::is_ok));
+    assert!(archive.recoveries().len() == 2 && sim.members(RING).contains(&chosen));
+    assert_eq!(save(&mut sim, 0, 100), VersionNumber(2));
 }
 
 #[test]

@@ -26,3 +26,24 @@ pub fn check(folder: &Path) -> io::Result<()> {
     }
     File::create(folder.join(format!("{PREFIX}{FORMAT}"))).map(drop)
 }
+
+#[cfg(test)]
+mod tests {
+    use keel_proof::{Blob, Hash};
+
+    /// If this fails, old disks would read as damaged: raise `FORMAT`, and the log's own, with the bytes.
+    #[test]
+    fn the_bytes_of_a_new_vote_log() {
+        let folder = tempfile::tempdir().unwrap();
+        crate::found(folder.path(), Blob::from(vec![7; 3])).unwrap();
+        let segment = std::fs::read_dir(folder.path().join("log")).unwrap().next().unwrap().unwrap();
+        let bytes = std::fs::read(segment.path()).unwrap();
+        let (header, group) = (&bytes[..4], &bytes[4096 + 32..][..27]);
+        assert_eq!((super::FORMAT, header), ("1", &[1, 0, 0, 0][..]));
+        assert_eq!(group, [&[23, 0, 0, 0][..], &[0; 12], &[1, 0, 0, 0, 3, 0, 0, 0, 7, 7, 7]].concat());
+        assert_eq!(
+            Hash::of_bytes(&bytes[..4096 + 32]).to_string(),
+            "88da7525e5a8a33c4b2d3b496b338b7fe0d2a091c6f9fe87c281f8b715cd11f8"
+        );
+    }
+}

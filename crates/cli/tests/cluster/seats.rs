@@ -1,5 +1,8 @@
 //! The runbook, against real servers under writes: a lost server, and a flood that leaves no quorum.
 
+use keel_client::{Client, Recency};
+use keel_proof::{Directory, Verifier};
+
 use crate::harness::{Cluster, RING, eventually, fails, succeeds};
 use crate::writers::Writers;
 
@@ -14,6 +17,16 @@ fn a_lost_sites_seats_move_under_writes() {
     assert!(said.contains("hamburg-primary -> ") && said.contains("Done"), "{said}");
     assert!(succeeds(&mut cluster.keel(&["admin", "replace", "hamburg"])).contains("No seat has to move"));
 
+    // A client that knows only the founding document hears from the catalog who has left.
+    let profile = cluster.profile();
+    let founding = Directory::new((*profile.directory().founding).clone()).unwrap();
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let client = Client::new(founding.into(), profile.site(), Verifier::default());
+        let project = client.project("demo").await.unwrap().id;
+        client.user(profile.key().clone()).right(project, Recency::Fresh).await.unwrap();
+        assert!(client.directory().announcements.contains_key(&project.born_in()));
+    });
+
     // The ring can lose two members again.
     cluster.kill(&RING[1..3]);
     writers.audit();
@@ -25,7 +38,7 @@ fn rings_without_a_quorum_are_recovered_and_grow_back() {
     let mut writers = Writers::start(&cluster);
     writers.carry_on();
     cluster.kill(&RING[..3]);
-    fails(&mut cluster.keel(&["admin", "replace", "hamburg", "--yes"]), 1, "keel admin recover");
+    fails(&mut cluster.keel(&["admin", "replace", "hamburg"]), 1, "keel admin recover");
     fails(&mut cluster.keel(&["admin", "recover", "--yes"]), 1, "name them with --lost");
 
     let said = succeeds(&mut cluster.keel(&["admin", "recover", "--yes", "--lost", &RING[..3].join(",")]));

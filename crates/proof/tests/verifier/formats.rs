@@ -99,3 +99,18 @@ fn the_root_of_many_changes() {
         "0841405cb38b4084ac8900afdb53dfacb78551696040a3820d20f48f71a13a8b",
     );
 }
+
+#[test]
+fn document_text() {
+    #[derive(Debug, PartialEq, borsh::BorshSerialize, borsh::BorshDeserialize)]
+    struct Note(u16);
+    impl Document for Note {
+        const KIND: &'static str = "note";
+        const FORMAT: u32 = 3;
+    }
+    let text = format!("keel note 3\n0102{:.16}\n", Hash::of_bytes(&[1, 2]));
+    assert_eq!(Note(0x201).to_text(), text);
+    assert_eq!(Note::from_text(text.replace('\n', "\r\n").as_bytes()), Ok(Note(0x201)));
+    assert_eq!(Note::from_text(text.replace("0102", "0103").as_bytes()), Err(Unreadable::Damaged));
+    assert_eq!(Note::from_text(b"keel note 4"), Err(Unreadable::Format { found: 4, known: 3 }));
+}

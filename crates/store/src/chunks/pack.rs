@@ -140,3 +140,16 @@ fn labelled(bytes: &[u8]) -> Option<(ChunkId, u32)> {
     let (_, id, size) = <([u8; 4], ChunkId, u32)>::deserialize(&mut &*bytes).ok()?;
     bytes.starts_with(&label(&id, size)).then_some((id, size))
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// If this fails, old packs can no longer be read: raise the version in `MAGIC` with the bytes.
+    #[test]
+    fn the_bytes_of_a_label() {
+        let label = label(&ChunkId { project: keel_proof::ProjectId(1), hash: Hash([2; 32]) }, 3);
+        let fields = [&b"kpk\x01\x01"[..], &[0; 15], &[2; 32], &[3, 0, 0, 0]].concat();
+        assert_eq!(label, [&fields[..], &Hash::of_bytes(&fields).0[..4]].concat());
+    }
+}

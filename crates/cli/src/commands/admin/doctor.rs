@@ -53,13 +53,13 @@ pub async fn run(args: &Args, options: &Options) -> Result<ExitCode> {
     let sound = checks.iter().all(|check| check.problems.is_empty());
     if options.json {
         for Check { subject, measured, problems } in checks {
-            println!("{}", json!({ "subject": subject, "measured": measured, "problems": problems }));
+            say!("{}", json!({ "subject": subject, "measured": measured, "problems": problems }));
         }
     } else {
         let row = |Check { subject, measured, problems }| {
             vec![subject, measured, if problems.is_empty() { "ok".into() } else { problems.join("; ") }]
         };
-        println!("{}", words::columns(&["CHECKED", "MEASURED", "VERDICT"], checks.into_iter().map(row)));
+        say!("{}", words::columns(&["CHECKED", "MEASURED", "VERDICT"], checks.into_iter().map(row)));
     }
     Ok(ExitCode::from(if sound { 0 } else { NEEDS_ATTENTION }))
 }

@@ -1,5 +1,6 @@
 //! `keel admin evidence`
 
+use std::fs;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
@@ -31,7 +32,7 @@ pub enum Command {
 pub async fn run(command: &Command, open: impl AsyncFnOnce() -> Result<Console>) -> Result<()> {
     let folder = match command {
         Command::Check { file, cluster } => return check(file, cluster.as_deref()),
-        Command::Export { folder } => Some(folder),
+        Command::Export { folder } => fs::create_dir_all(folder).map(|()| Some(folder))?,
         Command::List => None,
     };
     let console = open().await?;
@@ -59,7 +60,7 @@ fn check(file: &Path, cluster: Option<&Path>) -> Result<()> {
     };
     let checked = files::read::<Exhibit>(file)?.check(&directory);
     let evidence = checked.with_context(|| format!("{} proves nothing", file.display()))?;
-    println!("Proven, for cluster {}:\n{}", directory.cluster, charge(&directory, &evidence));
+    say!("Proven, for cluster {}:\n{}", directory.cluster, charge(&directory, &evidence));
     Ok(())
 }
 

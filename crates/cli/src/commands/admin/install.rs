@@ -47,7 +47,7 @@ pub struct Remove {
 pub fn prepare(args: &Prepare) -> Result<()> {
     let (identity, voting) = (random_key(), (!args.secondary).then(random_key));
     Folder::new(&args.folder).create(&identity, voting.as_ref())?;
-    println!("{}", Keys { identity: identity.public(), voting: voting.as_ref().map(SecretKey::public) });
+    say!("{}", Keys { identity: identity.public(), voting: voting.as_ref().map(SecretKey::public) });
     Ok(())
 }
 
@@ -64,13 +64,9 @@ pub fn init(args: &Files) -> Result<()> {
     files::write(&roster, &directory.roster().to_text())?;
 
     let faults = directory.rings[&RingId::CATALOG].faults();
-    println!("Founded {}, cluster {}.", blueprint.name, directory.cluster);
-    println!("It has {} rings, of which the largest take {faults} faults each.", directory.rings.len());
-    println!(
-        "Copy the files in {}/NAME into {} on each server.",
-        args.out.display(),
-        blueprint.folder.display()
-    );
+    say!("Founded {}, cluster {}.", blueprint.name, directory.cluster);
+    say!("It has {} rings, of which the largest take {faults} faults each.", directory.rings.len());
+    say!("Copy the files in {}/NAME into {} on each server.", args.out.display(), blueprint.folder.display());
     Ok(())
 }
 
@@ -101,7 +97,7 @@ pub async fn add(console: &Console, args: &Files) -> Result<()> {
     let mut new = old.clone();
     records.iter().for_each(|record| new.amend(record.clone()));
     if !records.is_empty() {
-        records.iter().for_each(|record| println!("{}", words::record(&new, record)));
+        records.iter().for_each(|record| say!("{}", words::record(&new, record)));
         console.confirm("Publish this?")?;
         console.operator.publish(&console.keyring, records).await?;
         console.desk.remember()?;
@@ -111,18 +107,12 @@ pub async fn add(console: &Console, args: &Files) -> Result<()> {
         |server: &&Server| !old.founding.servers.contains(server) && !args.out.join(&server.name).exists();
     for server in wanted.servers.iter().filter(unequipped) {
         equip(&blueprint, &new, server, &args.out)?;
-        println!(
-            "Copy the files in {} to {}, and start it.",
-            args.out.join(&server.name).display(),
-            server.name
-        );
+        say!("Copy the files in {} to {}, and start it.", args.out.join(&server.name).display(), server.name);
     }
     if !rings.is_empty() {
         users::spread_all_revocations(console).await?;
     }
-    println!(
-        "The cluster lists all that the file does. `keel admin rebalance` gives new primaries their share."
-    );
+    say!("The cluster lists all that the file does. `keel admin rebalance` gives new primaries their share.");
     Ok(())
 }
 
@@ -189,6 +179,6 @@ pub async fn remove(console: &Console, args: &Remove) -> Result<()> {
     }
     console.confirm(&format!("Remove {} for good?", words::names(directory, leavers.iter().copied())))?;
     console.operator.publish(&console.keyring, leavers.into_iter().map(Record::Departure).collect()).await?;
-    println!("Removed. Stop them, wipe their disks, and take their lines out of the cluster's file.");
+    say!("Removed. Stop them, wipe their disks, and take their lines out of the cluster's file.");
     console.desk.remember()
 }

@@ -59,7 +59,7 @@ pub fn keygen(args: &Keygen) -> Result<()> {
             read_key(file)?
         }
     };
-    println!("{}", key.public());
+    say!("{}", key.public());
     Ok(())
 }
 
@@ -72,16 +72,13 @@ pub fn sign(args: &Sign, signing: &Signing) -> Result<()> {
             order.cluster == keyring.directory.cluster,
             "these orders are for another cluster than yours"
         );
-        println!("{}", words::command(&keyring.directory, &order.command));
+        say!("{}", words::command(&keyring.directory, &order.command));
     }
     signing.confirm("Sign?")?;
     // This machine may not know of the latest administrators, so it signs with every key that it is given.
     orders.iter_mut().for_each(|order| add_signatures(order, &keyring.keys));
     files::write(&args.file, &Orders(orders).to_text())?;
-    println!(
-        "Signed. Pass {} to the next administrator, or back to whoever is waiting.",
-        args.file.display()
-    );
+    say!("Signed. Pass {} to the next administrator, or back to whoever is waiting.", args.file.display());
     Ok(())
 }
 

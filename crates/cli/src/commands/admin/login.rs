@@ -47,7 +47,7 @@ pub async fn run(args: &Args, options: &Options) -> Result<()> {
             )
         });
     }
-    println!("You are enrolled as {}. Try `keel project ls`.", printable(&enrolled.name));
+    say!("You are enrolled as {}. Try `keel project ls`.", printable(&enrolled.name));
     Ok(())
 }
 
@@ -57,7 +57,7 @@ fn pin(roster: &Roster, suggested: Option<SiteId>, options: &Options) -> Result<
     let Some(site) = chosen.or(suggested) else { return usage("say where you work, with --site") };
     let profile = Profile::join(&folder, roster, &Profile::key_in(&folder)?, site)?;
     let (name, site) = (printable(&directory.founding.name), printable(&site_name(&directory, site)));
-    println!(
+    say!(
         "Pinned {name}, cluster {}.\nYou work from {site}, and your key is in {}.",
         directory.cluster,
         folder.display()

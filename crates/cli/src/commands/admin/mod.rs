@@ -1,5 +1,13 @@
 //! The commands that operators run. The jobs themselves are in `keel_admin`; here they meet a person.
 
+/// As `println!`, but a job goes on when nobody reads any more.
+macro_rules! say {
+    ($($words:tt)*) => {{
+        use std::io::Write;
+        _ = writeln!(std::io::stdout(), $($words)*);
+    }};
+}
+
 mod blueprint;
 mod console;
 mod doctor;

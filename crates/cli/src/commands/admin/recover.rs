@@ -24,13 +24,13 @@ pub async fn run(console: &Console, args: &Args) -> Result<()> {
     let mut planned = operator.plan_recovery(&operator.survey().await, &console.servers(&args.lost)?);
     planned.retain(|RingId(ring), _| args.ring.is_empty() || args.ring.contains(ring));
     if planned.is_empty() {
-        println!("Every ring asked about has a quorum, so there is nothing to recover.");
+        say!("Every ring asked about has a quorum, so there is nothing to recover.");
         return seats::announce(console).await;
     }
     let (mut plans, stopped) = (Vec::new(), planned.len());
     for plan in planned.into_values() {
         match plan {
-            Ok(plan) => println!("{}\n", findings(directory, plans.push_mut(plan))),
+            Ok(plan) => say!("{}\n", findings(directory, plans.push_mut(plan))),
             Err(error) => eprintln!("keel: {error}"),
         }
     }
@@ -41,11 +41,7 @@ pub async fn run(console: &Console, args: &Args) -> Result<()> {
             match outcome {
                 Ok(head) => {
                     recovered += 1;
-                    println!(
-                        "{} saves again, from height {}.",
-                        words::ring(directory, head.ring),
-                        head.height
-                    );
+                    say!("{} saves again, from height {}.", words::ring(directory, head.ring), head.height);
                 }
                 Err(error) => eprintln!("keel: {error}"),
             }

@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
-use anyhow::Result;
-use keel_admin::{Move, Progress, Stage};
+use anyhow::{Result, ensure};
+use keel_admin::{Error, Move, Progress, Stage};
 use keel_proof::Directory;
 
 use super::console::Console;
@@ -31,8 +31,23 @@ pub struct Rebalance {
 
 pub async fn replace(console: &Console, args: &Replace) -> Result<()> {
     let leavers = console.servers(&args.names)?;
-    let moves = console.operator.plan_replacement(&console.operator.survey().await, &leavers)?;
-    carry_out(console, &moves).await
+    let (mut survey, mut stuck) = (console.operator.survey().await, 0);
+    // A ring that cannot move does not keep the others from it.
+    let moves = loop {
+        match console.operator.plan_replacement(&survey, &leavers) {
+            Err(error @ (Error::NoJoiner { ring, .. } | Error::NoQuorum(ring))) => {
+                eprintln!("keel: {error}");
+                survey.rings.remove(&ring);
+                stuck += 1;
+            }
+            planned => break planned?,
+        }
+    };
+    if stuck == 0 || !moves.is_empty() {
+        carry_out(console, &moves).await?;
+    }
+    ensure!(stuck == 0, "{stuck} rings could not be moved");
+    Ok(())
 }
 
 pub async fn rebalance(console: &Console, args: &Rebalance) -> Result<()> {
@@ -42,24 +57,24 @@ pub async fn rebalance(console: &Console, args: &Rebalance) -> Result<()> {
 
 pub async fn announce(console: &Console) -> Result<()> {
     console.operator.carry_out(&console.keyring, &[], |_| {}).await?;
-    println!("The catalog knows the members of every ring that is running.");
+    say!("The catalog knows the members of every ring that is running.");
     Ok(())
 }
 
 async fn carry_out(console: &Console, moves: &[Move]) -> Result<()> {
     if moves.is_empty() {
-        println!("No seat has to move.");
+        say!("No seat has to move.");
         return announce(console).await;
     }
     let directory = console.directory();
     for planned in moves {
-        println!("{}, {}", words::change(directory, &planned.seating), words::size(planned.bytes));
+        say!("{}, {}", words::change(directory, &planned.seating), words::size(planned.bytes));
     }
     let copies = Vec::from_iter(moves.iter().flat_map(|it| it.seating.joiners().map(|_| it.bytes)));
     let (seats, bytes) = (copies.len(), words::size(copies.into_iter().fold(0, u64::saturating_add)));
     console.confirm(&format!("Copy {bytes} for {seats} seats?"))?;
     console.operator.carry_out(&console.keyring, moves, ticker(directory)).await?;
-    println!("Done: all {seats} new members vote, and have all their rings' content.");
+    say!("Done: all {seats} new members vote, and have all their rings' content.");
     Ok(())
 }
 

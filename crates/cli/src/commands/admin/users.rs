@@ -51,11 +51,7 @@ pub async fn invite(console: &Console, args: &Invite) -> Result<()> {
     ensure!(!taken, "{name} is enrolled already; revoke that key first, or choose another name");
     let file = args.out.clone().unwrap_or_else(|| format!("{name}.invite").into());
     files::write(&file, &console.operator.invite(&console.keyring, name, expires).await?.to_text())?;
-    println!(
-        "Send {} to {name} privately. `keel login` takes it once, until {}.",
-        file.display(),
-        date(expires)
-    );
+    say!("Send {} to {name} privately. `keel login` takes it once, until {}.", file.display(), date(expires));
     Ok(())
 }
 
@@ -80,12 +76,12 @@ pub async fn revoke(console: &Console, args: &Revoke) -> Result<()> {
     let active = users.iter().filter(|user| !user.revoked);
     let records: Vec<_> = active.map(|user| Record::User(User { revoked: true, ..user.clone() })).collect();
     if !records.is_empty() {
-        records.iter().for_each(|record| println!("{}", words::record(console.directory(), record)));
+        records.iter().for_each(|record| say!("{}", words::record(console.directory(), record)));
         console.confirm("This cannot be undone. Go ahead?")?;
         console.operator.publish(&console.keyring, records).await?;
     }
     spread(console, &users).await?;
-    println!("Every ring has certified the revocation.");
+    say!("Every ring has certified the revocation.");
     Ok(())
 }
 
@@ -116,10 +112,10 @@ pub async fn rotate(console: &Console, args: &Rotate) -> Result<()> {
     let successors =
         blueprint::administrators(args.administrators.iter().copied().collect(), args.threshold)?;
     let record = Record::Administrators(successors);
-    println!("{}", words::record(console.directory(), &record));
+    say!("{}", words::record(console.directory(), &record));
     console.confirm("Go ahead?")?;
     console.operator.publish(&console.keyring, vec![record]).await?;
-    println!(
+    say!(
         "Done. Now destroy the keys that were retired: enough of them together could still forge a recovery."
     );
     console.desk.remember()
