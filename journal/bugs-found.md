@@ -169,3 +169,10 @@ The storms had missed all of them, since no planned attack sends just these mess
 - **Test.** `more_than_f_members_cannot_leave_at_once` in `crates/sim/tests/seats.rs`. It was found by
   `a_cluster_grows_and_shrinks_until_no_founder_is_left` in `crates/cli/tests/cluster/operations.rs`, whose log also showed a
   leaver erasing its key when the first of its rings had gone on without it. It now waits for the last.
+
+## Open: a leader that drops half its messages keeps its place after a storm
+
+- **Symptom.** In 1 storm of 5,000 (seed 35894 at f3dc78a), saves took 0.5 to 1.8 s each after the healing, and the
+  ring missed its rate. Only one of the three honest members complained.
+- **Cause.** Not established. We suspect that the others' timeouts were still stretched: blocks that must be fetched
+  are never certified briskly, so this leader can keep the stretch from ending early.
