@@ -16,7 +16,7 @@ use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::TcpStream;
 
 static BODY: [u8; 4096] = [7; 4096];
-const OBJECTS: usize = 500;
+const OBJECTS: usize = 900;
 const FLOOD: Duration = Duration::from_secs(10);
 
 #[tokio::main(worker_threads = 2)]
@@ -29,11 +29,11 @@ async fn main() -> Result<()> {
 
     let put = request("PUT", 0, &BODY)?;
     let save = async || Ok(user.save(&key, BODY[..].into(), Condition::Always).await?.saved().map(drop)?);
-    compare("PUT", 200, &put, save).await?;
+    compare("PUT", 100, &put, save).await?;
     try_join_all((0..OBJECTS).map(async |n| Connection::open().await?.ask(&request("PUT", n, &BODY)?).await))
         .await?;
     let read = async || Ok(user.read(&key, Pick::Latest, WHOLE, recency).await.map(drop)?);
-    compare("GET", 500, &request("GET", 0, &[])?, read).await?;
+    compare("GET", 200, &request("GET", 0, &[])?, read).await?;
 
     let began = Instant::now();
     let gets: usize = try_join_all((0..OBJECTS).map(|n| flood(n, began + FLOOD))).await?.into_iter().sum();

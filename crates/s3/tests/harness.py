@@ -9,6 +9,7 @@ import secrets
 import shutil
 import subprocess
 import sys
+from concurrent.futures import ThreadPoolExecutor
 from urllib.parse import urlsplit
 
 import boto3
@@ -147,3 +148,20 @@ class Bucket:
 
     def versioning(self, status):
         self.put_bucket_versioning(VersioningConfiguration={"Status": status})
+
+
+def count(bucket, to, writers):
+    """Has the writers add one to the object `n` by conditional PUTs, `to` times in all. Returns its value."""
+
+    def increment(_):
+        while True:
+            seen = bucket.get_object(Key="n")
+            try:
+                return bucket.put("n", b"%d" % (int(seen["Body"].read()) + 1), IfMatch=seen["ETag"])
+            except ClientError as error:
+                assert error.response["Error"]["Code"] == "PreconditionFailed"
+
+    bucket.put("n", b"0")
+    with ThreadPoolExecutor(writers) as pool:
+        list(pool.map(increment, range(to)))
+    return int(bucket.get("n"))

@@ -1,11 +1,8 @@
 """Conditional writes, and writes that are sent twice."""
 
-from concurrent.futures import ThreadPoolExecutor
-
 import pytest
-from botocore.exceptions import ClientError
 
-from harness import Bucket, gateway, refused
+from harness import Bucket, count, gateway, refused
 
 
 def test_conditional_writes(bucket):
@@ -25,18 +22,7 @@ def test_conditional_writes(bucket):
 
 
 def test_a_counter_loses_no_increment(bucket):
-    def increment(_):
-        while True:
-            seen = bucket.get_object(Key="n")
-            try:
-                return bucket.put("n", b"%d" % (int(seen["Body"].read()) + 1), IfMatch=seen["ETag"])
-            except ClientError as error:
-                assert error.response["Error"]["Code"] == "PreconditionFailed"
-
-    bucket.put("n", b"0")
-    with ThreadPoolExecutor(6) as pool:
-        list(pool.map(increment, range(24)))
-    assert bucket.get("n") == b"24"
+    assert count(bucket, to=24, writers=6) == 24
 
 
 @pytest.mark.parametrize("write", ["put", "if-none-match", "if-match", "delete", "copy"])

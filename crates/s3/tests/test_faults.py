@@ -3,12 +3,10 @@
 import json
 import os
 import signal
-from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from botocore.exceptions import ClientError
 
-from harness import Bucket, Cluster, User, gateway
+from harness import Bucket, Cluster, User, count, gateway
 
 
 @pytest.fixture
@@ -53,22 +51,10 @@ def test_a_counter_is_exact_while_leaders_die():
     """An increment that was answered with 412 must not have applied, and one answered with 200 must have."""
     faults = 'fault=[{at_s=1,until_s=3,do="kill",target={role="leader"}},{at_s=4,until_s=6,do="pause",target={role="leader"}}]'
     lab = Cluster("keel-lab", "up", "--site", "boston", "--set", faults)
-
-    def increment(_):
-        while True:
-            seen = bucket.get_object(Key="n")
-            try:
-                return bucket.put("n", b"%d" % (int(seen["Body"].read()) + 1), IfMatch=seen["ETag"])
-            except ClientError as error:
-                assert error.response["Error"]["Code"] == "PreconditionFailed"
-
     try:
         # So impatient that boto3 itself gives up on replies, and sends its writes again.
         bucket = Bucket(User(lab.environment).boto(read_timeout=0.6, retries={"max_attempts": 12}), "demo")
-        bucket.put("n", b"0")
-        with ThreadPoolExecutor(3) as pool:
-            list(pool.map(increment, range(24)))
-        assert bucket.get("n") == b"24"
+        assert count(bucket, to=24, writers=3) == 24
         assert len(versions(User(lab.environment), "n")) == 25
     finally:
         lab.stop()

@@ -2,6 +2,7 @@
 
 import base64
 import hashlib
+import hmac
 import zlib
 from datetime import timedelta
 
@@ -171,6 +172,32 @@ def test_a_body_that_is_not_what_was_promised_is_not_saved(user, bucket):
     assert bucket.keys() == []
     assert put(b"2\r\nab\r\n2\r\ncd\r\n" + trailer, chunked, streaming) == b""
     assert bucket.get("a") == b"abcd"
+
+
+@pytest.mark.parametrize("has_trailer", [False, True], ids=["as restic sends them", "as Java does"])
+def test_signed_chunks(user, bucket, has_trailer):
+    headers = {"x-amz-decoded-content-length": "4"} | ({"x-amz-trailer": "x-amz-checksum-crc32"} if has_trailer else {})
+    payload = "STREAMING-AWS4-HMAC-SHA256-PAYLOAD" + "-TRAILER" * has_trailer
+    headers = user.sign("PUT", f"/{bucket.name}/a", headers, payload)
+    date, chain = headers["X-Amz-Date"], [headers["Authorization"][-64:]]
+
+    def sign(kind, *signed):
+        scope, key = f"{date[:8]}/keel/s3/aws4_request", b"AWS4" + user.key[1].encode()
+        hashes = [hashlib.sha256(it.encode()).hexdigest() for it in signed]
+        for step in [*scope.split("/"), "\n".join([f"AWS4-HMAC-SHA256-{kind}", date, scope, chain[-1], *hashes])]:
+            key = hmac.digest(key, step.encode(), "sha256")
+        chain.append(key.hex())
+        return key.hex()
+
+    body = "".join(f"{len(it):x};chunk-signature={sign('PAYLOAD', '', it)}\r\n{it}\r\n" for it in ["wx", "yz", ""])
+    if has_trailer:
+        trailer = "x-amz-checksum-crc32:" + base64.b64encode(zlib.crc32(b"wxyz").to_bytes(4)).decode()
+        signature = sign("TRAILER", trailer + "\n")
+        body = f"{body[:-2]}{trailer}\r\nx-amz-trailer-signature:{signature}\r\n\r\n"
+    url = f"{user.url}/{bucket.name}/a"
+    assert b"SignatureDoesNotMatch" in fetch("PUT", url, headers, body.replace("yz", "YZ"))[2]
+    assert fetch("PUT", url, headers, body)[::2] == (200, b"")
+    assert bucket.get("a") == b"wxyz"
 
 
 def test_presigned_urls(client, bucket):
