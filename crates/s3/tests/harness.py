@@ -5,8 +5,6 @@ import http.client
 import json
 import os
 import random
-import secrets
-import shutil
 import subprocess
 import sys
 from concurrent.futures import ThreadPoolExecutor
@@ -95,13 +93,6 @@ def gateway(user, *arguments, users=1, **variables):
             yield [User(user.environment | it["environment"] | {"KEEL_HOME": it["profile"]} | variables) for it in told]
         finally:
             process.kill()
-
-
-def new_profile(user, folder):
-    """Of the same cluster, with a key that nobody knows."""
-    shutil.copytree(user.environment["KEEL_HOME"], folder, ignore=shutil.ignore_patterns("s3.secret", "memory*", ".*"))
-    (folder / "user.key").write_text(secrets.token_hex(32))
-    return folder
 
 
 def fetch(method, url, headers={}, body=None):

@@ -1,29 +1,29 @@
 """Who may do what through a gateway."""
 
-import json
-
 import pytest
 
-from harness import MIB, Bucket, User, fetch, gateway, new_profile, noise, refused
+from harness import MIB, Bucket, User, fetch, gateway, noise, refused
 
 
 @pytest.fixture
 def guest(user, tmp_path):
     """A second user of a gateway that also serves the owner."""
-    with gateway(user, "--user", new_profile(user, tmp_path / "guest"), users=2) as (_, guest):
+    user.run("keel", "admin", "invite", "guest", "--yes", "--out", tmp_path / "invite")
+    User(user.environment | {"KEEL_HOME": str(tmp_path / "guest")}).run("keel", "login", tmp_path / "invite")
+    with gateway(user, "--user", tmp_path / "guest", users=2) as (_, guest):
         yield guest
 
 
 def test_each_access_key_has_its_own_users_rights(user, bucket, guest):
     def share(*words):
-        user.run("keel", words[0], f"keel://{bucket.name}", key, *words[1:])
+        user.run("keel", words[0], f"keel://{bucket.name}", "guest", *words[1:])
 
     def all_denied(*calls):
         for call in calls:
             with refused("AccessDenied"):
                 call()
 
-    key, theirs = json.loads(guest.run("keel", "whoami", "--json"))["key"], Bucket(guest.boto(), bucket.name)
+    theirs = Bucket(guest.boto(), bucket.name)
     bucket.versioning("Enabled")
     version = bucket.put("a", b"secret")["VersionId"]
     reads = [lambda: theirs.get("a"), lambda: theirs.get("missing"), theirs.keys, theirs.list_object_versions]
@@ -33,7 +33,7 @@ def test_each_access_key_has_its_own_users_rights(user, bucket, guest):
         lambda: theirs.delete_object(Key="a"),
         lambda: theirs.create_multipart_upload(Key="b"),
     ]
-    all_denied(*reads, *writes, lambda: theirs.client.create_bucket(Bucket="not-enrolled"))
+    all_denied(*reads, *writes)
     assert theirs.client.list_buckets()["Buckets"] == []
     with refused("BucketAlreadyExists"):
         theirs.create_bucket()
@@ -52,6 +52,11 @@ def test_each_access_key_has_its_own_users_rights(user, bucket, guest):
 
     share("unshare")
     all_denied(*reads, *writes)
+
+    share("share", "--right", "write")
+    assert theirs.get("a") == b"secret"
+    user.run("keel", "admin", "revoke", "guest", "--yes")
+    all_denied(*reads, *writes, lambda: theirs.client.create_bucket(Bucket="revoked"))
 
 
 def test_a_request_needs_a_good_signature(user, bucket):

@@ -79,14 +79,14 @@ impl Conditions {
 
     /// Whether a write may follow this version.
     pub(super) fn admit(&self, latest: Option<&Version>) -> Result<()> {
-        match latest {
-            Some(Version { content: Some(content), metadata, time, .. }) => {
-                if self.judge(&Labels(metadata.clone()).etag(*content), *time) != Verdict::Holds {
-                    fail!(PreconditionFailed, "the object is not as the condition requires");
-                }
+        let Some(Version { content: Some(content), metadata, time, .. }) = latest else {
+            if self.matching.is_some() {
+                fail!(NoSuchKey, "there is no such object");
             }
-            _ if self.matching.is_some() => fail!(NoSuchKey, "there is no such object"),
-            _ => {}
+            return Ok(());
+        };
+        if self.judge(&Labels(metadata.clone()).etag(*content), *time) != Verdict::Holds {
+            fail!(PreconditionFailed, "the object is not as the condition requires");
         }
         Ok(())
     }
