@@ -2,9 +2,10 @@
 
 mod commands;
 
+use std::io::Write;
 use std::process::ExitCode;
 
-use clap::{Parser, Subcommand};
+use clap::{CommandFactory, Parser, Subcommand};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -28,6 +29,11 @@ enum Command {
     S3(commands::s3::Args),
     Demo(commands::demo::Args),
     Serve(commands::serve::Args),
+    /// Print a script that makes your shell complete keel's commands.
+    #[command(after_help = "Example:\n  source <(keel completions bash)")]
+    Completions {
+        shell: clap_complete::Shell,
+    },
 }
 
 fn main() -> ExitCode {
@@ -38,6 +44,11 @@ fn main() -> ExitCode {
         Command::S3(args) => commands::s3::run(&args, &options),
         Command::Demo(args) => commands::demo::run(&args),
         Command::Serve(args) => commands::serve::run(&args),
+        Command::Completions { shell } => {
+            let mut script = Vec::new();
+            clap_complete::generate(shell, &mut Cli::command(), "keel", &mut script);
+            Ok(commands::user::exit::report(std::io::stdout().write_all(&script).map_err(Into::into), false))
+        }
     };
     result.unwrap_or_else(|error| {
         eprintln!("keel: {error:#}");

@@ -8,7 +8,7 @@ use keel_wire::reply::Declined;
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
     /// The update may yet apply. Submit it again, or ask for it by its key.
-    #[error("not known to be saved, and it may yet apply (request {:.16}): {account}", request.id)]
+    #[error("not known to be saved, and it may yet apply (request {request}): {account}")]
     Unknown { request: RequestKey, account: Account },
     /// Certified: the request's lifetime ended before the ring took it.
     #[error("the request expired and will never apply; it is safe to make a new one")]

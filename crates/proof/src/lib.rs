@@ -38,6 +38,7 @@ mod statement;
 mod time;
 mod verifier;
 mod version;
+mod voucher;
 
 pub use blob::Blob;
 pub use committee::{Committee, Key, KeyRange, Member};
@@ -68,3 +69,4 @@ pub use statement::{Ballot, Claim, Phase, Position, Statement};
 pub use time::Time;
 pub use verifier::{Invalid, Verified, Verifier};
 pub use version::{Metadata, Version};
+pub use voucher::{Vouched, Voucher};

@@ -3,6 +3,9 @@
 //! A request's id is the hash of the signed bytes, and a retry never signs anew. Receipts travel
 //! outside those bytes, so that they can be renewed without making a second request.
 
+use std::fmt;
+use std::str::FromStr;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::catalog::Fact;
@@ -145,6 +148,24 @@ pub enum Refusal {
     Latest,
     #[error("the project still has files; delete them first")]
     NotEmpty,
+}
+
+/// As a person passes it around: `ID@EXPIRY`.
+impl fmt::Display for RequestKey {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}@{}", self.id, self.expires.0)
+    }
+}
+
+impl FromStr for RequestKey {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let parse = |(id, expires): (&str, &str)| {
+            Some(Self { id: RequestId(id.parse().ok()?), expires: Time(expires.parse().ok()?) })
+        };
+        text.split_once('@').and_then(parse).ok_or("a request is 64 hex digits, an @, and a number")
+    }
 }
 
 impl Request {

@@ -3,6 +3,7 @@
 mod bad_input;
 mod commands;
 mod demo;
+mod everyday;
 mod faults;
 mod harness;
 mod hostile_clients;

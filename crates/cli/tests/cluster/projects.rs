@@ -10,19 +10,19 @@ use serde_json::Value;
 use crate::harness::{Cluster, fails, succeeds};
 
 /// Runs command lines in a folder of its own, as one user.
-struct Shell<'a> {
+pub struct Shell<'a> {
     cluster: &'a Cluster,
     folder: tempfile::TempDir,
-    profile: Profile,
+    pub profile: Profile,
 }
 
 impl<'a> Shell<'a> {
-    fn new(cluster: &'a Cluster) -> Self {
+    pub fn new(cluster: &'a Cluster) -> Self {
         Self { cluster, folder: tempfile::tempdir().unwrap(), profile: cluster.profile() }
     }
 
     /// Someone whom the cluster has never heard of.
-    fn stranger(cluster: &'a Cluster) -> Self {
+    pub fn stranger(cluster: &'a Cluster) -> Self {
         let Self { folder, profile, .. } = Self::new(cluster);
         let (founding, key) = (&profile.directory().founding, SecretKey::from_seed([7; 32]));
         let profile = Profile::create(folder.path().join("home"), founding, &key, profile.site()).unwrap();
@@ -36,27 +36,31 @@ impl<'a> Shell<'a> {
     }
 
     #[track_caller]
-    fn run(&self, line: &str) -> String {
+    pub fn run(&self, line: &str) -> String {
         succeeds(&mut self.command(line))
     }
 
     #[track_caller]
-    fn fails(&self, line: &str, code: i32, saying: &str) {
+    pub fn fails(&self, line: &str, code: i32, saying: &str) {
         fails(&mut self.command(line), code, saying);
     }
 
-    fn json(&self, line: &str, field: &str) -> Vec<Value> {
+    pub fn json(&self, line: &str, field: &str) -> Vec<Value> {
         let field = |line| serde_json::from_str::<Value>(line).unwrap()[field].take();
         self.run(&format!("{line} --json")).lines().map(field).collect()
     }
 
-    fn write(&self, name: &str, bytes: impl AsRef<[u8]>) {
-        let path = self.folder.path().join(name);
+    pub fn path(&self, name: &str) -> std::path::PathBuf {
+        self.folder.path().join(name)
+    }
+
+    pub fn write(&self, name: &str, bytes: impl AsRef<[u8]>) {
+        let path = self.path(name);
         fs::create_dir_all(path.parent().unwrap()).unwrap();
         fs::write(path, bytes).unwrap();
     }
 
-    fn read(&self, name: impl AsRef<Path>) -> Option<Vec<u8>> {
+    pub fn read(&self, name: impl AsRef<Path>) -> Option<Vec<u8>> {
         fs::read(self.folder.path().join(name)).ok()
     }
 }

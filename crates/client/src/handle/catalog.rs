@@ -90,6 +90,24 @@ impl Client {
         lock(&self.0.records).project(name)
     }
 
+    /// For a project whose ring turned us away, as it does once a project is removed. If that is why, the name
+    /// is learnt anew. Nothing is retried, since a new project of that name may be someone else's.
+    pub(super) async fn doubt(&self, id: ProjectId) -> Result<(), Error> {
+        let named = |record: &Record| match record {
+            Record::Project(project) if project.id == id => Some(project.name.clone()),
+            _ => None,
+        };
+        let Some(name) = lock(&self.0.records).all().find_map(named) else { return Ok(()) };
+        match tokio::time::timeout(LAYOUT_PATIENCE, self.look_up_project(&name, Recency::Fresh)).await {
+            Ok(Ok(None)) => Err(Error::no_project(&name)),
+            Ok(Ok(Some(new))) if new.id != id => Err(Error::NotFound(format!(
+                "the project {name:?} that you knew was removed; from now on the name means a new one, created by {:.8}",
+                new.owner
+            ))),
+            _ => Ok(()),
+        }
+    }
+
     pub async fn projects(&self, recency: Recency) -> Result<Vec<Project>, Error> {
         let records = self.visitor().records_under(catalog::project_key("").path, recency).await?;
         let projects = records.all().filter_map(|record| match record {

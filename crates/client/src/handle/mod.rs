@@ -6,6 +6,7 @@ mod content;
 mod reads;
 mod updates;
 mod upkeep;
+mod voucher;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
@@ -13,7 +14,10 @@ use std::sync::{Arc, Mutex, Weak};
 use std::time::Duration;
 
 use keel_net::Endpoint;
-use keel_proof::{Directory, Key, ProjectId, PublicKey, SecretKey, ServerId, SiteId, Verifier};
+use keel_proof::{
+    Committee, Directory, Key, Outcome, ProjectId, PublicKey, Refusal, RingId, SecretKey, ServerId, SiteId,
+    Verifier,
+};
 use tokio::sync::Notify;
 
 use crate::Error;
@@ -91,6 +95,11 @@ impl Client {
         self.driver().knowledge(|knowledge| Arc::clone(knowledge.directory()))
     }
 
+    /// The newest committee known of a ring that has answered this client.
+    pub fn committee(&self, ring: RingId) -> Arc<Committee> {
+        self.driver().knowledge(|knowledge| Arc::clone(knowledge.ring(ring).lineage.committee()))
+    }
+
     pub fn site(&self) -> SiteId {
         self.driver().knowledge(|knowledge| knowledge.site())
     }
@@ -154,6 +163,14 @@ impl User {
         if driver.knowledge(|knowledge| knowledge.ring_of(key)).is_err() {
             self.client.refresh_layout().await?;
         }
-        driver.run(&self.session, operation, self.patience.unwrap_or(usual_patience)).await
+        let done = driver.run(&self.session, operation, self.patience.unwrap_or(usual_patience)).await;
+        match &done {
+            Err(Error::Denied) => Box::pin(self.client.doubt(key.project)).await?,
+            Ok(Done::Updated(outcome)) if outcome.value == Outcome::Refused(Refusal::NoProject) => {
+                _ = Box::pin(self.client.doubt(key.project)).await;
+            }
+            _ => {}
+        }
+        done
     }
 }

@@ -36,6 +36,17 @@ impl Address {
         self.with_path(format!("{}{}{name}", self.path, if self.is_folder() { "" } else { "/" }))
     }
 
+    /// The rest of the path, after that of a folder which it is in.
+    pub fn name_in(&self, folder: &Self) -> &str {
+        &self.path[folder.join("").path.len()..]
+    }
+
+    /// Taken as folders, whether one is or holds the other.
+    pub fn overlaps(&self, other: &Self) -> bool {
+        let (a, b) = (self.join("").url(), other.join("").url());
+        a.starts_with(&b) || b.starts_with(&a)
+    }
+
     pub fn file_name(&self) -> &str {
         self.path.rsplit('/').next().unwrap_or_default()
     }

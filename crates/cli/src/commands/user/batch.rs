@@ -7,6 +7,7 @@ use tokio::sync::Semaphore;
 
 use super::desk::Desk;
 use super::exit;
+use super::progress::Progress;
 use super::show::Line;
 
 /// A save takes a wide-area round trip or two, so the rate is set by how many are in flight.
@@ -23,11 +24,15 @@ pub async fn run(desk: &Desk, did: &str, jobs: Vec<(u64, impl Future<Output = Re
         let _room = budget.acquire_many((size / 1024).min(u64::from(BUDGET / 2)) as u32).await?;
         job.await
     };
+    let progress = Progress::of(jobs.iter().map(|(size, _)| *size));
+    let mut bar = Box::pin(progress.draw(desk));
     let mut results = stream::iter(jobs).map(within_budget).buffer_unordered(AT_ONCE);
     let (mut lines, mut errors, mut unanswered) = (Vec::new(), Vec::new(), 0);
     while unanswered < MOST_UNANSWERED
-        && let Some(result) = results.next().await
+        && let Some(result) =
+            tokio::select! { result = results.next() => result, never = &mut bar => match never {} }
     {
+        progress.count_one();
         match result {
             Ok(line) => lines.push(line),
             Err(error) => {
@@ -36,6 +41,7 @@ pub async fn run(desk: &Desk, did: &str, jobs: Vec<(u64, impl Future<Output = Re
             }
         }
     }
+    drop(bar);
     let done = lines.len();
     if total > 1 && !desk.json {
         lines = vec![Line { text: format!("{did} {done} of {total} files"), json: ().into() }];

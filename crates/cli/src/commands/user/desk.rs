@@ -3,18 +3,17 @@
 //! Nothing is shown until the heads behind it are durable in the profile. Otherwise a crash could let
 //! the next command show something older.
 
-use std::io::{self, BufWriter, Write};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
 use keel_client::{Certified, Error, Page, Pick, Profile, Recency, User};
 use keel_proof::content::Content;
 use keel_proof::limits::PAGE_ITEMS;
-use keel_proof::{Directory, Key, Listed, SiteId, Version, VersionNumber};
+use keel_proof::{Directory, Key, Listed, Metadata, ProjectId, SiteId, Time, Version, VersionNumber};
 
 use super::address::Address;
 use super::exit::usage;
-use super::show::Line;
+use super::show::{self, Line};
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "Options for files and projects")]
@@ -46,6 +45,31 @@ pub struct Stored {
     pub key: Key,
     pub number: VersionNumber,
     pub content: Content,
+    pub time: Time,
+    pub metadata: Metadata,
+}
+
+/// In a large file's metadata: when its source was last modified, in microseconds.
+pub const MODIFIED: &str = "keel.modified";
+
+impl Stored {
+    pub fn of(address: Address, project: ProjectId, version: Version) -> Option<Self> {
+        let Version { number, time, content, metadata, .. } = version;
+        Some(Self {
+            key: Key::new(project, &address.path),
+            address,
+            number,
+            content: content?,
+            time,
+            metadata,
+        })
+    }
+
+    /// The time that a local copy has for as long as it is untouched.
+    pub fn modified(&self) -> Time {
+        let noted = self.metadata.get(MODIFIED).and_then(|text| str::from_utf8(text).ok()?.parse().ok());
+        noted.map_or(self.time, Time)
+    }
 }
 
 impl Options {
@@ -83,13 +107,10 @@ impl Desk {
             (self.key(address).await?, number.map(VersionNumber).map_or(Pick::Latest, Pick::Version));
         let found = self.user.stat(&key, pick, self.recency).await.with_context(|| address.to_string())?;
         self.remember()?;
+        if let Some(file) = found.value.clone().and_then(|it| Stored::of(address.clone(), key.project, it)) {
+            return Ok((file, found));
+        }
         let why = match (&found.value, number) {
-            (Some(Version { number, content: Some(content), .. }), _) => {
-                return Ok((
-                    Stored { address: address.clone(), key, number: *number, content: *content },
-                    found,
-                ));
-            }
             (Some(delete), _) => format!("deleted by version {}; `keel log` shows the others", delete.number),
             (None, Some(number)) => format!("there is no version {number}"),
             (None, None) => "there is no such file".into(),
@@ -119,13 +140,8 @@ impl Desk {
     pub async fn files_in(&self, folder: &Address) -> Result<Vec<Stored>> {
         let (project, mut files) = (self.key(folder).await?.project, Vec::new());
         let stored = |item| match item {
-            Listed::File { path, version: Version { number, content: Some(content), .. } } => Some(Stored {
-                address: folder.with_path(&path),
-                key: Key::new(project, path),
-                number,
-                content,
-            }),
-            _ => None,
+            Listed::File { path, version } => Stored::of(folder.with_path(path), project, version),
+            Listed::Folder { .. } => None,
         };
         let keep = |items: Vec<Listed>| {
             files.extend(items.into_iter().filter_map(stored));
@@ -144,11 +160,7 @@ impl Desk {
 
     pub fn show(&self, lines: impl IntoIterator<Item = Line>) -> Result<()> {
         self.remember()?;
-        let mut out = BufWriter::new(io::stdout().lock());
-        for Line { text, json } in lines {
-            if self.json { writeln!(out, "{json}")? } else { writeln!(out, "{text}")? }
-        }
-        Ok(out.flush()?)
+        show::print(lines, self.json)
     }
 }
 

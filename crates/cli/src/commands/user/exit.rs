@@ -23,6 +23,15 @@ pub fn usage<T>(why: impl Into<String>) -> anyhow::Result<T> {
     Err(Usage(why.into()).into())
 }
 
+/// Evidence that does not show what it was meant to.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub struct Mismatch(pub String);
+
+pub fn mismatch<T>(why: impl Into<String>) -> anyhow::Result<T> {
+    Err(Mismatch(why.into()).into())
+}
+
 pub fn report(result: anyhow::Result<()>, json: bool) -> ExitCode {
     let Err(error) = result else { return ExitCode::SUCCESS };
     if io_kind(&error) == Some(io::ErrorKind::BrokenPipe) {
@@ -33,15 +42,20 @@ pub fn report(result: anyhow::Result<()>, json: bool) -> ExitCode {
 }
 
 pub fn warn(error: &anyhow::Error, json: bool) {
+    let unknown =
+        if let Some(Error::Unknown { request, .. }) = error.downcast_ref() { Some(request) } else { None };
     if json {
-        eprintln!("{}", serde_json::json!({ "error": format!("{error:#}"), "code": code(error) }));
+        let (message, request) = (format!("{error:#}"), unknown.map(ToString::to_string));
+        eprintln!("{}", serde_json::json!({ "error": message, "code": code(error), "request": request }));
     } else {
-        eprintln!("keel: {error:#}");
+        eprintln!("keel: {error:#}{}", unknown.map_or("", |_| "; `keel outcome ADDRESS REQUEST` asks again"));
     }
 }
 
 fn code(error: &anyhow::Error) -> u8 {
-    match error.downcast_ref().map(Error::class).or(error.is::<Usage>().then_some(Class::Usage)) {
+    let own =
+        error.is::<Usage>().then_some(Class::Usage).or(error.is::<Mismatch>().then_some(Class::Unverified));
+    match error.downcast_ref().map(Error::class).or(own) {
         None | Some(Class::Local) => 1,
         Some(Class::Usage) => 2,
         Some(Class::NotFound) => 3,

@@ -3,16 +3,25 @@
 mod address;
 mod batch;
 mod cat;
+mod certificate;
 mod cp;
 pub mod desk;
+mod du;
 pub mod exit;
 mod log;
 mod ls;
+mod mv;
+mod outcome;
+mod progress;
 mod project;
+mod restore;
 mod rm;
+mod settings;
 mod share;
 pub mod show;
 mod stat;
+mod sync;
+mod verify;
 mod whoami;
 
 use std::process::ExitCode;
@@ -29,11 +38,19 @@ const DISK_THREADS: usize = 16;
 #[derive(clap::Subcommand)]
 pub enum Command {
     Cp(cp::Args),
+    Sync(sync::Args),
+    Mv(mv::Args),
     Cat(cat::Args),
     Ls(ls::Args),
+    Du(du::Args),
     Rm(rm::Args),
+    Restore(restore::Args),
     Stat(stat::Args),
     Log(log::Args),
+    Verify(verify::Args),
+    #[command(subcommand)]
+    Certificate(certificate::Command),
+    Outcome(outcome::Args),
     #[command(subcommand)]
     Project(project::Command),
     Share(share::Share),
@@ -52,9 +69,20 @@ pub fn run(command: &Command, options: &Options) -> Result<ExitCode> {
 }
 
 async fn at_a_desk(command: &Command, options: &Options) -> Result<()> {
+    if let Command::Certificate(certificate::Command::Check(args)) = command {
+        return certificate::check(args, options);
+    }
     let desk = Desk::open(options)?;
     let result = match command {
         Command::Cp(args) => cp::run(&desk, args).await,
+        Command::Sync(args) => sync::run(&desk, args).await,
+        Command::Mv(args) => mv::run(&desk, args).await,
+        Command::Du(args) => du::run(&desk, args).await,
+        Command::Restore(args) => restore::run(&desk, args).await,
+        Command::Verify(args) => verify::run(&desk, args).await,
+        Command::Outcome(args) => outcome::run(&desk, args).await,
+        Command::Certificate(certificate::Command::Export(args)) => certificate::export(&desk, args).await,
+        Command::Certificate(certificate::Command::Check(_)) => unreachable!("it needs no desk"),
         Command::Cat(args) => cat::run(&desk, args).await,
         Command::Ls(args) => ls::run(&desk, args).await,
         Command::Rm(args) => rm::run(&desk, args).await,

@@ -8,9 +8,10 @@ use serde_json::json;
 
 use super::address::project_name;
 use super::desk::{Desk, site_named};
+use super::settings;
 use super::show::{Line, site_name};
 
-/// Create and list projects.
+/// Create, list, set up and remove projects.
 #[derive(clap::Subcommand)]
 pub enum Command {
     /// Create a project that you own. Running it again is harmless.
@@ -29,13 +30,29 @@ pub enum Command {
     },
     /// List the cluster's projects.
     Ls,
+    /// Show how much a project holds, what it keeps, and its quota.
+    Show {
+        #[arg(value_parser = project_name)]
+        name: String,
+    },
+    Set(settings::Set),
+    Rm(settings::Remove),
 }
 
 pub async fn run(desk: &Desk, command: &Command) -> Result<()> {
-    let Command::Create { name, home, faults } = command else { return list(desk).await };
+    match command {
+        Command::Create { name, home, faults } => create(desk, name, home.as_deref(), *faults).await,
+        Command::Ls => list(desk).await,
+        Command::Show { name } => settings::show(desk, name).await,
+        Command::Set(args) => settings::set(desk, args).await,
+        Command::Rm(args) => settings::remove(desk, args).await,
+    }
+}
+
+async fn create(desk: &Desk, name: &str, home: Option<&str>, faults: Option<u8>) -> Result<()> {
     let client = desk.user.client();
     let directory = client.directory();
-    let home = home.as_ref().map_or(Ok(client.site()), |name| site_named(&directory, name))?;
+    let home = home.map_or(Ok(client.site()), |name| site_named(&directory, name))?;
     let faults = faults.unwrap_or(if directory.rings_for(home, 2).is_empty() { 1 } else { 2 });
     let project = match desk.user.create_project(name, home, faults).await {
         Err(Error::Refused(Refusal::Denied)) => {

@@ -1,19 +1,21 @@
 //! `keel rm`
 
 use anyhow::{Context, Result};
-use keel_proof::{Condition, VersionNumber};
+use keel_proof::{Condition, Outcome, VersionNumber};
+use serde_json::json;
 
 use super::address::Address;
 use super::batch;
-use super::desk::Desk;
+use super::desk::{Desk, not_found};
 use super::exit::usage;
 use super::show::{self, Line};
 
-/// Delete files. A delete is a version, so the older ones can still be read.
+/// Delete files. A delete is a version, so the older ones can be read until they expire.
 #[derive(clap::Args)]
 #[command(after_help = "Examples:
   keel rm keel://demo/notes.txt
   keel rm --if-version 3 keel://demo/notes.txt
+  keel rm --erase-version 2 keel://demo/notes.txt
   keel rm -r keel://demo/scratch/")]
 pub struct Args {
     #[arg(required = true, value_name = "ADDRESS")]
@@ -24,6 +26,9 @@ pub struct Args {
     /// Delete only if the latest version is this one.
     #[arg(long, value_name = "N", conflicts_with = "recursive")]
     if_version: Option<u64>,
+    /// Instead, erase this old version for good. Only an owner may.
+    #[arg(long, value_name = "N", conflicts_with_all = ["recursive", "if_version"])]
+    erase_version: Option<u64>,
 }
 
 pub async fn run(desk: &Desk, args: &Args) -> Result<()> {
@@ -37,13 +42,27 @@ pub async fn run(desk: &Desk, args: &Args) -> Result<()> {
             files.push(address.clone());
         }
     }
+    if let Some(number) = args.erase_version.map(VersionNumber) {
+        return batch::run(desk, "erased", files.iter().map(|file| (0, erase(desk, file, number))).collect())
+            .await;
+    }
     let condition = args.if_version.map(VersionNumber).map_or(Condition::Always, Condition::Version);
-    let job =
-        |address| async move { delete(desk, &address, condition).await.with_context(|| address.to_string()) };
-    batch::run(desk, "deleted", files.into_iter().map(|address| (0, job(address))).collect()).await
+    batch::run(desk, "deleted", files.iter().map(|file| (0, delete(desk, file, condition))).collect()).await
 }
 
-async fn delete(desk: &Desk, address: &Address, condition: Condition) -> Result<Line> {
-    let outcome = desk.user.delete(&desk.key(address).await?, condition).await?;
-    Ok(show::update(&desk.user.client().directory(), "deleted", address, &outcome)?)
+pub async fn delete(desk: &Desk, address: &Address, condition: Condition) -> Result<Line> {
+    let outcome = desk.user.delete(&desk.key(address).await?, condition).await;
+    let line = outcome.and_then(|it| show::update(&desk.user.client().directory(), "deleted", address, &it));
+    line.with_context(|| address.to_string())
+}
+
+async fn erase(desk: &Desk, address: &Address, number: VersionNumber) -> Result<Line> {
+    let outcome =
+        desk.user.erase(&desk.key(address).await?, number).await.with_context(|| address.to_string())?;
+    if let Outcome::Absent(_) = outcome.value {
+        return Err(not_found(address, format!("no version {number} is kept")));
+    }
+    outcome.saved().with_context(|| address.to_string())?;
+    let json = json!({ "url": address.url(), "outcome": "erased", "version": number.0 });
+    Ok(Line { text: format!("erased version {number} of {address}"), json })
 }

@@ -1,5 +1,6 @@
 //! Results as a person reads them, and as a program does.
 
+use std::io::{self, BufWriter, Write};
 use std::time::{Duration, UNIX_EPOCH};
 
 use keel_client::Certified;
@@ -15,6 +16,18 @@ const END_OF_DATES: Duration = Duration::from_secs(253_402_300_799);
 pub struct Line {
     pub text: String,
     pub json: Value,
+}
+
+pub fn print(lines: impl IntoIterator<Item = Line>, as_json: bool) -> anyhow::Result<()> {
+    let mut out = BufWriter::new(io::stdout().lock());
+    for Line { text, json } in lines {
+        if as_json { writeln!(out, "{json}")? } else { writeln!(out, "{text}")? }
+    }
+    Ok(out.flush()?)
+}
+
+pub fn size(bytes: u64) -> String {
+    bytesize::ByteSize(bytes).display().si().to_string()
 }
 
 /// Names come from other people, and must not be able to drive a terminal or fake a line.

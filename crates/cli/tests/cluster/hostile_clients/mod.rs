@@ -1,5 +1,6 @@
 //! Hostile clients cannot write or read what they may not, stall a ring, or exhaust a server's memory.
 
+mod access;
 mod attacker;
 
 use std::fs;

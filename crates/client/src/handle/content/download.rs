@@ -60,6 +60,18 @@ impl User {
         file.sync_data().await.and_then(|()| fs::rename(&partial, path)).map_err(failed())
     }
 
+    /// Whether a local file has exactly this content. Only a large file's indexes are fetched.
+    pub async fn matches_file(&self, key: &Key, content: Content, path: &Path) -> Result<bool, Error> {
+        let failed = || Error::io(format!("cannot read {}", path.display()));
+        if fs::metadata(path).map_err(failed())?.len() != content.size {
+            Ok(false)
+        } else if content.depth == 0 {
+            Ok(Content::of_chunk(&tokio::fs::read(path).await.map_err(failed())?) == content)
+        } else {
+            Ok(self.sound_length(key, content, &File::open(path).map_err(failed())?).await? == content.size)
+        }
+    }
+
     /// A range of content, in memory.
     pub async fn fetch(&self, key: &Key, content: Content, range: Range<u64>) -> Result<Bytes, Error> {
         let length = range.end.min(content.size).saturating_sub(range.start);

@@ -13,6 +13,10 @@ use super::cat::{Bytes, write_out};
 use super::desk::Desk;
 use super::exit::usage;
 
+pub use landing::Landing;
+pub use plan::{files_under, walk};
+pub use transfer::{Copy, Source, Target, save};
+
 /// Copy files into Keel, out of it, or within it.
 #[derive(clap::Args)]
 #[command(after_help = "Examples:

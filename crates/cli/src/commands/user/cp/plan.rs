@@ -4,14 +4,16 @@ use std::fs;
 use std::io::ErrorKind;
 use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
+use std::time::UNIX_EPOCH;
 
 use anyhow::{Context, Result, anyhow};
 use keel_client::Error;
+use keel_proof::Time;
 
 use super::Args;
 use super::landing::Landing;
 use super::transfer::{Copy, Source, Target};
-use crate::commands::user::address::Place;
+use crate::commands::user::address::{Address, Place};
 use crate::commands::user::desk::Desk;
 use crate::commands::user::exit::usage;
 
@@ -53,19 +55,17 @@ async fn gather(desk: &Desk, args: &Args, source: &Place, files: &mut Named) -> 
     match source {
         Place::Standard => files.push((String::new(), Source::Standard)),
         Place::Keel(folder) if args.recursive => {
-            let skip = folder.join("").path.len();
-            let mut found = desk.files_in(folder).await?;
-            // Tools for S3 stand an empty file whose name ends in a slash for a folder.
-            found.retain(|file| !(file.address.is_folder() && file.content.size == 0));
-            files
-                .extend(found.into_iter().map(|file| (file.address.path[skip..].into(), Source::Keel(file))));
+            files.extend(files_under(desk, folder).await?);
             return Ok(true);
         }
         Place::Keel(folder) if folder.is_folder() => return usage(format!("{folder} is a folder; use -r")),
         Place::Keel(address) => {
             files.push((address.file_name().into(), Source::Keel(desk.find(address, args.version).await?.0)));
         }
-        Place::Local(path) if path.is_dir() && args.recursive => return walk(path, "", files).map(|()| true),
+        Place::Local(path) if path.is_dir() && args.recursive => {
+            files.extend(walk(path, &|_| false)?);
+            return Ok(true);
+        }
         Place::Local(path) if path.is_dir() => {
             return usage(format!("{} is a folder; use -r", path.display()));
         }
@@ -74,27 +74,48 @@ async fn gather(desk: &Desk, args: &Args, source: &Place, files: &mut Named) -> 
     Ok(false)
 }
 
+pub async fn files_under(desk: &Desk, folder: &Address) -> Result<Named> {
+    let mut found = desk.files_in(folder).await?;
+    // Tools for S3 stand an empty file whose name ends in a slash for a folder.
+    found.retain(|file| !(file.address.is_folder() && file.content.size == 0));
+    Ok(found.into_iter().map(|file| (file.address.name_in(folder).into(), Source::Keel(file))).collect())
+}
+
 /// Links to files are followed. Links to folders, which may loop, and devices are left out with a warning.
-fn walk(folder: &Path, prefix: &str, files: &mut Named) -> Result<()> {
-    let entries = fs::read_dir(folder).and_then(Iterator::collect::<Result<Vec<_>, _>>);
-    for entry in entries.with_context(|| format!("cannot list {}", folder.display()))? {
-        let path = entry.path();
-        let name = format!("{prefix}{}", name_of(&path)?);
-        if entry.file_type()?.is_dir() {
-            walk(&path, &format!("{name}/"), files)?;
-        } else if path.is_file() {
-            files.push((name, local(&path)?));
-        } else {
-            eprintln!("keel: leaving out {}, which is not a file", path.display());
+pub fn walk(top: &Path, excluded: &dyn Fn(&str) -> bool) -> Result<Named> {
+    if !top.try_exists()? {
+        return Err(Error::NotFound(format!("{}: there is no such local folder", top.display())).into());
+    }
+    let (mut files, mut folders) = (Named::new(), vec![(top.to_owned(), String::new())]);
+    while let Some((folder, prefix)) = folders.pop() {
+        let entries = fs::read_dir(&folder).and_then(Iterator::collect::<Result<Vec<_>, _>>);
+        for entry in entries.with_context(|| format!("cannot list {}", folder.display()))? {
+            let path = entry.path();
+            let name = format!("{prefix}{}", name_of(&path)?);
+            if excluded(&name) {
+                continue;
+            }
+            if entry.file_type()?.is_dir() {
+                folders.push((path, format!("{name}/")));
+            } else if path.is_file() {
+                files.push((name, local(&path)?));
+            } else {
+                eprintln!("keel: leaving out {}, which is not a file", path.display());
+            }
         }
     }
-    Ok(())
+    Ok(files)
 }
 
 fn local(path: &Path) -> Result<Source> {
     match fs::metadata(path) {
         Ok(metadata) => {
-            Ok(Source::Local { path: path.into(), size: metadata.is_file().then_some(metadata.len()) })
+            let modified = Time(0) + metadata.modified()?.duration_since(UNIX_EPOCH).unwrap_or_default();
+            Ok(Source::Local {
+                path: path.into(),
+                size: metadata.is_file().then_some(metadata.len()),
+                modified,
+            })
         }
         Err(error) if error.kind() == ErrorKind::NotFound => {
             Err(Error::NotFound(format!("{}: there is no such local file", path.display())).into())

@@ -1,15 +1,17 @@
 //! Moves one file.
 
 use std::path::PathBuf;
+use std::time::UNIX_EPOCH;
 
 use anyhow::{Context, Result};
 use keel_client::{Staged, WHOLE};
-use keel_proof::{Condition, Key, Metadata};
+use keel_proof::content::CHUNK_BYTES;
+use keel_proof::{Condition, Key, Metadata, Time};
 use serde_json::json;
 
 use super::landing::Landing;
 use crate::commands::user::address::Address;
-use crate::commands::user::desk::{Desk, Stored};
+use crate::commands::user::desk::{Desk, MODIFIED, Stored};
 use crate::commands::user::show::{self, Line, printable};
 
 pub struct Copy {
@@ -22,6 +24,7 @@ pub enum Source {
     Local {
         path: PathBuf,
         size: Option<u64>,
+        modified: Time,
     },
     Standard,
     Keel(Stored),
@@ -38,6 +41,17 @@ impl Source {
             Self::Local { size, .. } => size.unwrap_or(u64::MAX),
             Self::Standard => u64::MAX,
             Self::Keel(file) => file.content.size,
+        }
+    }
+
+    /// A small file is quicker to read again than its time is worth keeping.
+    fn metadata(&self) -> Metadata {
+        match self {
+            Self::Local { size: Some(size), modified, .. } if *size > CHUNK_BYTES => {
+                Metadata::from([(MODIFIED.into(), modified.0.to_string().into_bytes().into())])
+            }
+            Self::Keel(file) => file.metadata.clone(),
+            _ => Metadata::new(),
         }
     }
 
@@ -65,11 +79,11 @@ impl Copy {
     }
 }
 
-async fn save(desk: &Desk, source: &Source, to: &Address, condition: Condition) -> Result<Line> {
+pub async fn save(desk: &Desk, source: &Source, to: &Address, condition: Condition) -> Result<Line> {
     let key = desk.key(to).await?;
     let staged = source.stage(desk, &key).await?;
     let outcome =
-        desk.user.submit(&desk.user.prepare_staged(&key, staged, condition, Metadata::new())?).await?;
+        desk.user.submit(&desk.user.prepare_staged(&key, staged, condition, source.metadata())?).await?;
     Ok(show::update(&desk.user.client().directory(), "saved", to, &outcome)?)
 }
 
@@ -82,6 +96,11 @@ async fn download(desk: &Desk, file: &Stored, landing: Landing) -> Result<Line> 
         desk.user.download(&file.key, file.content, WHOLE, device).await?;
     } else {
         desk.user.download_file(&file.key, file.content, &path).await?;
+        if file.content.size > CHUNK_BYTES {
+            // It only spares the next sync a read, so a file system that cannot do it is no error.
+            let time = UNIX_EPOCH + file.modified().since(Time(0));
+            _ = std::fs::File::open(&path).and_then(|local| local.set_modified(time));
+        }
     }
     let (path, number, size) = (path.display().to_string(), file.number, file.content.size);
     Ok(Line {

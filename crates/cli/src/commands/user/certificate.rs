@@ -1,0 +1,111 @@
+//! `keel certificate`
+
+use std::fs::{self, File};
+use std::io::Read;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result};
+use keel_proof::content::{Builder, CHUNK_BYTES, Content};
+use keel_proof::{ClusterId, Directory, Document, Hash, Verifier, Vouched, Voucher};
+use serde_json::json;
+
+use super::address::Address;
+use super::desk::{Desk, Options};
+use super::exit::{Mismatch, mismatch};
+use super::show::{self, Line};
+
+/// Export the proof that a version was saved, or check one with no network.
+#[derive(clap::Subcommand)]
+pub enum Command {
+    Export(Export),
+    Check(Check),
+}
+
+/// Write the proof to a file. It also shows the names and sizes of a few neighbouring files of the project.
+#[derive(clap::Args)]
+#[command(after_help = "Example:
+  keel certificate export keel://demo/notes.txt notes.cert")]
+pub struct Export {
+    #[arg(value_parser = Address::of_file)]
+    address: Address,
+    file: PathBuf,
+    /// This version, rather than the latest.
+    #[arg(long, value_name = "N")]
+    version: Option<u64>,
+}
+
+/// Check an exported proof. It needs no network, and with --cluster no profile.
+#[derive(clap::Args)]
+#[command(after_help = "Example:
+  keel certificate check notes.cert --local notes.txt")]
+pub struct Check {
+    file: PathBuf,
+    /// Also check that this file has the version's bytes.
+    #[arg(long, value_name = "PATH")]
+    local: Option<PathBuf>,
+    /// The id of the cluster that you trust [default: your profile's].
+    #[arg(long, value_name = "ID")]
+    cluster: Option<Hash>,
+}
+
+pub async fn export(desk: &Desk, Export { address, file, version }: &Export) -> Result<()> {
+    let (stored, _) = desk.find(address, *version).await?;
+    let voucher = desk.user.voucher(&address.project, &stored.key, stored.number).await?;
+    fs::write(file, voucher.to_text()).with_context(|| format!("cannot write {}", file.display()))?;
+    desk.show([Line {
+        text: format!("wrote {}, which proves version {} of {address}", file.display(), stored.number),
+        json: json!({ "url": address.url(), "version": stored.number.0, "local": file.display().to_string() }),
+    }])
+}
+
+pub fn check(Check { file, local, cluster }: &Check, options: &Options) -> Result<()> {
+    let trusted = match cluster {
+        Some(id) => ClusterId(*id),
+        None => options.profile().context("give the cluster's id with --cluster")?.directory().cluster,
+    };
+    let text = fs::read(file).with_context(|| format!("cannot read {}", file.display()))?;
+    let unsound = |why: &dyn std::fmt::Display| Mismatch(format!("{} proves nothing: {why}", file.display()));
+    let voucher = Voucher::from_text(&text).map_err(|why| unsound(&why))?;
+    if voucher.founding.cluster() != trusted {
+        return Err(unsound(&"it is from another cluster").into());
+    }
+    let vouched = Verifier::default().voucher(&voucher).map_err(|why| unsound(&why))?.into_inner();
+    if let Some(path) = local
+        && Some(content_of(path).with_context(|| format!("cannot read {}", path.display()))?)
+            != vouched.version.content
+    {
+        return mismatch(format!(
+            "the certificate is sound, but it is not shown to be of {}",
+            path.display()
+        ));
+    }
+    show::print([describe(&voucher, &vouched)?], options.json)
+}
+
+fn content_of(path: &Path) -> std::io::Result<Content> {
+    let (mut file, mut builder, mut bytes) =
+        (File::open(path)?, Builder::default(), vec![0; CHUNK_BYTES as usize]);
+    while let length @ 1.. = file.read(&mut bytes)? {
+        builder.push(&bytes[..length], &mut Vec::new());
+    }
+    Ok(builder.finish(&mut Vec::new()))
+}
+
+fn describe(
+    voucher: &Voucher,
+    Vouched { project, version, committee, certificate }: &Vouched,
+) -> Result<Line> {
+    let directory = Directory::new(voucher.founding.clone())?;
+    let address = Address { project: project.name.clone(), path: voucher.path.clone() };
+    let members = certificate.votes.iter().filter_map(|(server, _)| committee.member(*server).ok());
+    let signers: Vec<_> = members.map(|member| show::site_name(&directory, member.site)).collect();
+    let rows = [
+        ("proves", format!("version {} of {address}, {} bytes", version.number, version.size())),
+        ("saved", format!("{} by {}", show::date(version.time), version.author)),
+        ("signed by", format!("{}, at {}", signers.join(", "), show::date(certificate.head.time))),
+        ("cluster", directory.cluster.to_string()),
+    ];
+    let mut json = show::version(&address, version);
+    (json["signers"], json["cluster"]) = (signers.into(), directory.cluster.to_string().into());
+    Ok(Line { text: show::table(&rows), json })
+}

@@ -1,0 +1,62 @@
+//! `keel du`
+
+use std::collections::BTreeMap;
+
+use anyhow::Result;
+use keel_proof::Listed;
+use serde_json::json;
+
+use super::address::Address;
+use super::desk::{Desk, not_found};
+use super::show::{self, Line};
+
+/// Show how much the live files in a folder take. `keel project show` counts old versions too.
+#[derive(clap::Args)]
+#[command(after_help = "Examples:
+  keel du keel://demo
+  keel du -s --json keel://demo/results | jq .bytes")]
+pub struct Args {
+    address: Address,
+    /// Show the total only, and not each folder in it.
+    #[arg(short, long)]
+    summarize: bool,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Sum {
+    files: u64,
+    bytes: u64,
+}
+
+pub async fn run(desk: &Desk, args: &Args) -> Result<()> {
+    let folder = args.address.join("");
+    let (mut total, mut below) = (Sum::default(), BTreeMap::<String, Sum>::new());
+    let add = |items: Vec<Listed>| {
+        for item in items {
+            let Listed::File { path, version } = item else { continue };
+            total.add(version.size());
+            if let Some((name, _)) = path[folder.path.len()..].split_once('/').filter(|_| !args.summarize) {
+                below.entry(format!("{name}/")).or_default().add(version.size());
+            }
+        }
+        Ok(())
+    };
+    if desk.list(&folder, None, add).await? == 0 && !folder.path.is_empty() {
+        return Err(not_found(&folder, "there is no such folder"));
+    }
+    desk.show(below.iter().map(|(name, sum)| sum.line(&folder.join(name))).chain([total.line(&folder)]))
+}
+
+impl Sum {
+    fn add(&mut self, bytes: u64) {
+        (self.files, self.bytes) = (self.files + 1, self.bytes.saturating_add(bytes));
+    }
+
+    fn line(self, address: &Address) -> Line {
+        let Self { files, bytes } = self;
+        Line {
+            text: format!("{:>10} {files:>9} files  {address}", show::size(bytes)),
+            json: json!({ "url": address.url(), "bytes": bytes, "files": files }),
+        }
+    }
+}

@@ -1,0 +1,55 @@
+//! `keel outcome`
+
+use anyhow::Result;
+use keel_client::{Error, Recency};
+use keel_proof::limits::{CLOCK_TOLERANCE, PAGE_ITEMS, REQUEST_LIFETIME};
+use keel_proof::{RequestKey, VersionNumber};
+use serde_json::json;
+
+use super::address::Address;
+use super::desk::Desk;
+use super::log::History;
+use super::show::Line;
+
+/// Ask what became of an update whose outcome was unknown.
+#[derive(clap::Args)]
+#[command(
+    after_help = "It exits with 0 if the update was saved, and otherwise as the update would have. A request lives for \
+under two minutes; for five more the ring can prove that it never applied. Later, only a success can be found.
+
+Example:
+  keel outcome keel://demo/notes.txt REQUEST"
+)]
+pub struct Args {
+    #[arg(value_parser = Address::of_file)]
+    address: Address,
+    /// As the update's error gave it.
+    request: RequestKey,
+}
+
+pub async fn run(desk: &Desk, Args { address, request }: &Args) -> Result<()> {
+    let number = match desk.user.recall(&desk.key(address).await?, *request).await {
+        Err(unknown @ Error::Unknown { .. }) => made_by(desk, address, request).await?.ok_or(unknown)?,
+        Err(Error::Expired) => {
+            return Err(Error::NotFound(Error::Expired.to_string()).into());
+        }
+        outcome => outcome?.saved()?,
+    };
+    desk.show([Line {
+        text: format!("it was saved as version {number} of {address}"),
+        json: json!({ "url": address.url(), "outcome": "saved", "version": number.0 }),
+    }])
+}
+
+/// The ring forgets outcomes after some minutes, but a version names its request for as long as it is kept.
+async fn made_by(desk: &Desk, address: &Address, request: &RequestKey) -> Result<Option<VersionNumber>> {
+    let earliest = request.expires - REQUEST_LIFETIME - CLOCK_TOLERANCE;
+    let mut history = History::of(desk, address, Recency::NEVER_BACKWARD).await?;
+    loop {
+        let page = history.page(PAGE_ITEMS).await?;
+        let found = page.iter().find(|version| version.request == request.id).map(|version| version.number);
+        if found.is_some() || page.last().is_none_or(|oldest| oldest.time < earliest) {
+            return Ok(found);
+        }
+    }
+}

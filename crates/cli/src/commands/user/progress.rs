@@ -1,0 +1,55 @@
+//! A bar on standard error, if that is a terminal and the work lasts long enough to be worth one.
+
+use std::cell::Cell;
+use std::convert::Infallible;
+use std::time::Duration;
+
+use indicatif::{ProgressBar, ProgressDrawTarget, ProgressFinish, ProgressStyle};
+use keel_proof::content::CHUNK_BYTES;
+
+use super::desk::Desk;
+
+const AFTER: Duration = Duration::from_millis(400);
+const EVERY: Duration = Duration::from_millis(100);
+
+const BY_BYTES: &str = "{wide_bar} {msg}  {bytes} of {total_bytes}  {bytes_per_sec}  {eta} left";
+const BY_FILES: &str = "{wide_bar} {msg}  {eta} left";
+const ENDLESS: &str = "{spinner} {bytes}  {bytes_per_sec}";
+
+pub struct Progress {
+    files: u64,
+    /// `u64::MAX` if a source has no size.
+    bytes: u64,
+    done: Cell<u64>,
+}
+
+impl Progress {
+    pub fn of(sizes: impl ExactSizeIterator<Item = u64>) -> Self {
+        Self { files: sizes.len() as u64, bytes: sizes.fold(0, u64::saturating_add), done: Cell::new(0) }
+    }
+
+    pub fn count_one(&self) {
+        self.done.set(self.done.get() + 1);
+    }
+
+    /// Draws until it is dropped. Large files are followed by the bytes on the wire, and small ones by count.
+    pub async fn draw(&self, desk: &Desk) -> Infallible {
+        tokio::time::sleep(AFTER).await;
+        let is_large = self.bytes > self.files * CHUNK_BYTES;
+        let (length, template) = match self.bytes {
+            u64::MAX => (u64::MAX, ENDLESS),
+            bytes if is_large => (bytes, BY_BYTES),
+            _ => (self.files, BY_FILES),
+        };
+        let target = if desk.json { ProgressDrawTarget::hidden() } else { ProgressDrawTarget::stderr() };
+        let bar = ProgressBar::with_draw_target(Some(length), target).with_finish(ProgressFinish::AndClear);
+        bar.set_style(ProgressStyle::with_template(template).expect("the templates are well formed"));
+        loop {
+            let meter = desk.user.client().endpoint().meter();
+            let position = if is_large { meter.sent().max(meter.received()) } else { self.done.get() };
+            bar.set_message(format!("{} of {} files", self.done.get(), self.files));
+            bar.set_position(position.min(length));
+            tokio::time::sleep(EVERY).await;
+        }
+    }
+}

@@ -1,0 +1,128 @@
+//! `keel project show`, `set` and `rm`: what a project keeps, and its end.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use keel_client::{Error, Recency};
+use keel_proof::{Ledger, Refusal, Settings};
+use serde_json::json;
+
+use super::address::project_name;
+use super::desk::Desk;
+use super::exit::usage;
+use super::show::{self, Line};
+
+/// A number, or `None` for no limit.
+#[derive(Clone, Copy)]
+struct Limit(Option<u64>);
+
+/// Set what a project that you own keeps, and its quota. Tighter limits delete old versions for good.
+#[derive(clap::Args)]
+#[command(
+    after_help = "An old version is kept while both limits allow it. A file's latest version is always kept.
+
+Examples:
+  keel project set demo --keep-for 7d --quota 500GB
+  keel project set demo --keep-for unlimited --keep-versions 10"
+)]
+pub struct Set {
+    #[arg(value_parser = project_name)]
+    name: String,
+    /// How long a version is kept after it was replaced or deleted, or `unlimited`. At first it is 30 days.
+    #[arg(long, value_name = "TIME", value_parser = seconds)]
+    keep_for: Option<Limit>,
+    /// How many old versions of each file are kept, or `unlimited`.
+    #[arg(long, value_name = "N", value_parser = count)]
+    keep_versions: Option<Limit>,
+    /// The most that all kept versions may take together, or `unlimited`.
+    #[arg(long, value_name = "SIZE", value_parser = bytes)]
+    quota: Option<Limit>,
+}
+
+/// Remove a project that you created, once it has no files. This cannot be undone.
+#[derive(clap::Args)]
+#[command(after_help = "Example:
+  keel rm -r keel://scratch && keel project rm --erase-history scratch")]
+pub struct Remove {
+    #[arg(value_parser = project_name)]
+    name: String,
+    /// Even if old versions are still kept, which go with it.
+    #[arg(long)]
+    erase_history: bool,
+}
+
+pub async fn show(desk: &Desk, name: &str) -> Result<()> {
+    let project = desk.user.client().project(name).await?.id;
+    desk.show([line(name, desk.user.ledger(project, desk.recency).await?.value)])
+}
+
+pub async fn set(desk: &Desk, args: &Set) -> Result<()> {
+    let project = desk.user.client().project(&args.name).await?.id;
+    let ledger = desk.user.ledger(project, Recency::Fresh).await?.value;
+    let or = |new: Option<Limit>, old| new.map_or(old, |Limit(limit)| limit);
+    let settings = Settings {
+        keep_seconds: or(args.keep_for, ledger.settings.keep_seconds),
+        keep_versions: or(args.keep_versions, ledger.settings.keep_versions),
+        quota: or(args.quota, ledger.settings.quota),
+    };
+    desk.user.configure(project, settings).await?.saved()?;
+    desk.show([line(&args.name, Ledger { settings, ..ledger })])
+}
+
+pub async fn remove(desk: &Desk, Remove { name, erase_history }: &Remove) -> Result<()> {
+    let client = desk.user.client();
+    client.look_up_project(name, Recency::Fresh).await?;
+    match desk.user.ledger(client.project(name).await?.id, Recency::Fresh).await.map(|ledger| ledger.value) {
+        Ok(Ledger { files: 0, old_versions: old @ 1.., .. }) if !erase_history => {
+            return usage(format!("{name} still keeps {old} old versions; --erase-history removes them too"));
+        }
+        // A removal that was cut short has left nobody with any right.
+        Ok(_) | Err(Error::Denied) => {}
+        Err(error) => return Err(error.into()),
+    }
+    match desk.user.remove_project(name).await {
+        Err(denied @ Error::Refused(Refusal::Denied)) => {
+            Err(denied).context("only the owner who created a project removes it")
+        }
+        removed => Ok(removed?),
+    }?;
+    desk.show([Line { text: format!("removed {name}"), json: json!({ "name": name, "outcome": "removed" }) }])
+}
+
+fn line(name: &str, Ledger { settings, files, live_bytes, old_versions, old_bytes, .. }: Ledger) -> Line {
+    let Settings { keep_seconds, keep_versions, quota } = settings;
+    let or_none = |limit: Option<String>| limit.unwrap_or("unlimited".into());
+    let time = |seconds| humantime::format_duration(Duration::from_secs(seconds)).to_string();
+    let rows = [
+        ("files", format!("{files}, {}", show::size(live_bytes))),
+        ("history", format!("{old_versions} old versions, {}", show::size(old_bytes))),
+        ("kept for", or_none(keep_seconds.map(time))),
+        (
+            "at most",
+            format!("{} old versions of each file", or_none(keep_versions.map(|count| count.to_string()))),
+        ),
+        ("quota", or_none(quota.map(show::size))),
+    ];
+    let json = json!({
+        "name": name, "files": files, "live_bytes": live_bytes, "old_versions": old_versions, "old_bytes": old_bytes,
+        "keep_seconds": keep_seconds, "keep_versions": keep_versions, "quota": quota,
+    });
+    Line { text: show::table(&rows), json }
+}
+
+fn limit<E: ToString>(text: &str, parse: impl Fn(&str) -> Result<u64, E>) -> Result<Limit, String> {
+    (text != "unlimited").then(|| parse(text)).transpose().map(Limit).map_err(|error| error.to_string())
+}
+
+/// It needs a unit, since 30 taken as seconds would delete a month's history.
+fn seconds(text: &str) -> Result<Limit, String> {
+    limit(text, |text| humantime::parse_duration(text).map(|time| time.as_secs()))
+}
+
+fn count(text: &str) -> Result<Limit, String> {
+    limit(text, str::parse)
+}
+
+fn bytes(text: &str) -> Result<Limit, String> {
+    limit(text, |text| text.parse().map(|size: bytesize::ByteSize| size.0))
+}

@@ -1,0 +1,41 @@
+//! The names that a sync leaves alone, on both sides.
+
+use globset::{GlobBuilder, GlobMatcher};
+
+/// With a slash it matches a path from the top of the folder, and without, any name on the way. As in Git.
+#[derive(Clone)]
+pub struct Pattern(GlobMatcher);
+
+impl std::str::FromStr for Pattern {
+    type Err = globset::Error;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let text = text.trim_end_matches('/');
+        let glob =
+            if text.contains('/') { text.trim_start_matches('/').into() } else { format!("**/{text}") };
+        Ok(Self(GlobBuilder::new(&glob).literal_separator(true).build()?.compile_matcher()))
+    }
+}
+
+impl Pattern {
+    /// Whether it matches the file, or a folder that the file is in.
+    pub fn covers(&self, name: &str) -> bool {
+        let folders = name.match_indices('/').map(|(at, _)| &name[..at]);
+        folders.chain([name]).any(|path| self.0.is_match(path))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn patterns_read_as_in_git() {
+        let names = ["a.tmp", "x/a.tmp", "x/y/b", "y/b"];
+        let covered = |pattern: &str| names.map(|name| pattern.parse::<Pattern>().unwrap().covers(name));
+        assert_eq!(covered("*.tmp"), [true, true, false, false]);
+        assert_eq!(covered("y/"), [false, false, true, true]);
+        assert_eq!(covered("/y"), [false, false, false, true]);
+        assert_eq!(covered("x/*.tmp"), [false, true, false, false]);
+    }
+}

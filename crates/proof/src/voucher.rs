@@ -1,0 +1,79 @@
+//! Proof that a version was saved, which anyone can check with nothing but the cluster's id.
+//!
+//! It shows what was true at one head. It cannot show that the version is still kept, nor that the keys of
+//! an epoch that has ended were not stolen since.
+
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::catalog::{Fact, Project, Record};
+use crate::{Answer, Certificate, Committee, Directory, Document, Found, Founding, Invalid, Key, Lineage};
+use crate::{ProjectId, Query, RingId, Verified, Verifier, Version, VersionNumber};
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Voucher {
+    pub founding: Founding,
+    /// The project's record, which gives it its name.
+    pub project: Fact,
+    /// The record of the committee that the answer's successions begin from, unless it is a founder.
+    pub ring: Option<Fact>,
+    pub path: String,
+    pub number: VersionNumber,
+    pub answer: Answer,
+}
+
+pub struct Vouched {
+    pub project: Project,
+    pub version: Version,
+    pub committee: Arc<Committee>,
+    pub certificate: Verified<Certificate>,
+}
+
+impl Document for Voucher {
+    const KIND: &'static str = "certificate";
+    const FORMAT: u32 = 1;
+}
+
+impl Verifier {
+    /// The caller must still compare the founding document's hash with the cluster that they trust.
+    pub fn voucher(&self, voucher: &Voucher) -> Result<Verified<Vouched>, Invalid> {
+        let directory = Directory::new(voucher.founding.clone())?;
+        let misplaced = Invalid::Malformed("a record is not the one that it stands for");
+        let Record::Project(project) = self.record(&directory, &voucher.project)? else {
+            return Err(misplaced);
+        };
+        let lineage = match voucher.ring.as_ref().map(|fact| self.record(&directory, fact)).transpose()? {
+            Some(Record::Announcement(known)) => Lineage::new(Arc::new(known.committee)),
+            Some(Record::Ring(plan)) => Lineage::new(Arc::new(plan.committee(directory.cluster))),
+            None => directory.lineage(voucher.answer.certificate.head.ring).ok_or(misplaced)?,
+            Some(_) => return Err(misplaced),
+        };
+        let query = Query::Version(Key::new(project.id, &voucher.path), voucher.number);
+        let (committee, certificate, version) = self.version(lineage, &query, &voucher.answer)?;
+        Ok(Verified(Vouched { project, version, committee, certificate }))
+    }
+
+    fn record(&self, directory: &Directory, Fact { path, answer }: &Fact) -> Result<Record, Invalid> {
+        let catalog = directory.lineage(RingId::CATALOG).expect("a directory has a catalog");
+        let (.., version) =
+            self.version(catalog, &Query::Latest(Key::new(ProjectId::CATALOG, path)), answer)?;
+        Record::from_metadata(&version.metadata).ok_or(Invalid::Proof)
+    }
+
+    fn version(
+        &self,
+        mut lineage: Lineage,
+        query: &Query,
+        answer: &Answer,
+    ) -> Result<(Arc<Committee>, Verified<Certificate>, Version), Invalid> {
+        lineage.extend(self, &answer.successions)?;
+        let (expected, found) = (lineage.committee().epoch, answer.certificate.head.epoch);
+        let committee = lineage.committee_at(found).ok_or(Invalid::Epoch { expected, found })?;
+        let certificate = self.certificate(committee, answer.certificate.clone())?;
+        match certificate.lookup(query, &answer.proof)?.into_inner() {
+            Found::Version(Some(version)) => Ok((Arc::clone(committee), certificate, version)),
+            _ => Err(Invalid::Proof),
+        }
+    }
+}
