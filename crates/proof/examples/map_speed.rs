@@ -1,7 +1,8 @@
 //! What the Merkle map costs: `cargo run --release -p keel-proof --example map_speed -- [FILES]`.
 //!
 //! An update is all that a save does to the state: look for its outcome, read the right and the latest
-//! version, write the new version and the outcome, and hash. Half are overwrites, all scattered. Flushed
+//! version, write the new version and the outcome, and hash. A batch also writes its project's ledger, and
+//! looks whether a sweep is due. Half are overwrites, all scattered. Flushed
 //! nodes come from a cache that holds them all.
 
 use std::hint::black_box;
@@ -10,7 +11,7 @@ use std::time::Instant;
 
 use keel_proof::content::Content;
 use keel_proof::map::{MissingNode, Node, NodeSource};
-use keel_proof::state::State;
+use keel_proof::state::{State, Sweep};
 use keel_proof::*;
 use quick_cache::sync::Cache;
 
@@ -43,6 +44,7 @@ fn file(number: u64) -> Key {
 impl Ring {
     fn save(&mut self, files: impl Iterator<Item = u64>) -> Result<(), MissingNode> {
         let (mut changes, flushes) = (self.state.change(), self.updates / UPDATES_PER_FLUSH);
+        let mut ledger = changes.ledger(PROJECT)?;
         for key in files.map(file) {
             self.updates += 1;
             let (time, id) = (Time(self.updates * 200), RequestId(Hash::of("request", &self.updates)));
@@ -57,9 +59,15 @@ impl Ring {
             let content = Some(Content { size: 1, root: id.0, depth: 0 });
             let version =
                 Version { number, author: AUTHOR, request: id, time, content, metadata: Metadata::new() };
+            ledger.replace_latest(&key.path, previous.as_ref(), &version);
+            previous.iter().for_each(|previous| ledger.add_old(previous));
             changes.add_version(&key, previous.as_ref(), &version)?;
             changes.set_outcome(&request, Outcome::Saved(number))?;
         }
+        if changes.first_sweep()?.is_none() {
+            changes.add_sweep(&Sweep { due: Time(u64::MAX), project: PROJECT, reached: None })?;
+        }
+        changes.set_ledger(PROJECT, &ledger)?;
         self.state = changes.finish()?;
         if self.updates / UPDATES_PER_FLUSH > flushes {
             for node in self.state.map().unflushed() {

@@ -156,11 +156,11 @@ fn a_certificate_is_checked_with_every_server_dead_and_no_change_to_it_passes() 
 fn an_unknown_outcome_can_be_asked_for_again() {
     let mut cluster = Cluster::start();
     succeeds(&mut cluster.keel(&["cp", "keel://demo/hello.txt", "note"]));
-    cluster.kill(&RING[2..]);
+    cluster.kill(&RING[1..]);
     let failed = cluster.keel(&["cp", "--json", "--timeout", "3", "note", "keel://demo/"]).output().unwrap();
     let error: Value = serde_json::from_slice(&failed.stderr).unwrap();
     let ask = ["outcome", "keel://demo/note", error["request"].as_str().unwrap()];
-    RING[2..].iter().for_each(|name| cluster.restart(name));
+    RING[1..].iter().for_each(|name| cluster.restart(name));
     let answer = || cluster.keel(&ask).output().unwrap().status.code();
     eventually("the outcome is known", || answer() != Some(5));
     let exists = cluster.keel(&["stat", "keel://demo/note"]).output().unwrap().status.code();
