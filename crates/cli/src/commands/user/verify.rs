@@ -120,7 +120,7 @@ fn report(
         let members: Vec<_> =
             committee.members.iter().map(|it| show::site_name(&directory, it.site)).collect();
         let faults = committee.faults();
-        rows.push(("kept at", members.join(", ")));
+        rows.push(("ring", members.join(", ")));
         rows.push(("signed by", format!("{}, at {}", signers.join(", "), show::date(head.time))));
         rows.push((
             "survives",
