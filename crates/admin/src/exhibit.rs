@@ -19,9 +19,8 @@ impl Document for Exhibit {
 
 impl Exhibit {
     pub fn check(&self, directory: &Directory) -> Result<Verified<Evidence>, Invalid> {
-        let (verifier, unknown) = (Verifier::default(), Invalid::Malformed("this cluster has no such ring"));
-        let mut lineage = directory.lineage(self.evidence.ring).ok_or(unknown)?;
-        lineage.extend(&verifier, &self.successions)?;
+        let verifier = Verifier::default();
+        let lineage = directory.trace(&verifier, self.evidence.ring, &self.successions)?;
         verifier.evidence(&lineage, self.evidence.clone())
     }
 }

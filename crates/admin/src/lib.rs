@@ -13,6 +13,7 @@ mod plan;
 mod publish;
 mod recover;
 mod remote;
+mod split;
 mod survey;
 
 use keel_proof::RingId;
@@ -25,6 +26,7 @@ pub use plan::Move;
 pub use publish::Invite;
 pub use recover::Recovery;
 pub use remote::Remote;
+pub use split::{Halves, Limits};
 pub use survey::{RingSurvey, Seat, Survey};
 
 #[derive(Debug, thiserror::Error)]
@@ -55,6 +57,8 @@ pub enum Error {
     Overtaken(RingId),
     #[error("ring {ring}: {server} has its seat, but no member gives it the content of {versions} versions")]
     Lacking { ring: RingId, server: String, versions: u64 },
+    #[error("ring {ring} cannot be split: {why}")]
+    Unsplittable { ring: RingId, why: &'static str },
     #[error("ring {ring}: gave up waiting for {what}; it is safe to run this command again")]
     Stuck { ring: RingId, what: String },
 }

@@ -93,9 +93,11 @@ impl<L: Line> Operator<L> {
 
     /// ⚠ Tells the catalog of a ring's newest epoch, so that clients stop believing its old members.
     pub async fn announce(&self, ring: &RingSurvey) -> Result<(), Error> {
-        let id = ring.committee().ring;
-        if id != RingId::CATALOG {
-            for successions in in_runs(ring.lineage.since(self.announced(id)).to_vec()) {
+        // The catalog learns of an offshoot from its parent's successions, which come first.
+        for stretch in ring.lineage.since(Epoch(0)).chunk_by(|a, b| a.ring() == b.ring()) {
+            let Some(id) = stretch[0].ring().ok().filter(|id| *id != RingId::CATALOG) else { continue };
+            let news = stretch.iter().filter(|it| it.ends().is_ok_and(|epoch| epoch >= self.announced(id)));
+            for successions in in_runs(news.cloned().collect()) {
                 self.line.submit(Op::Announce { ring: id, successions }).await?;
             }
         }

@@ -64,7 +64,7 @@ impl<L: Line> Operator<L> {
         let mut planner = Planner::new(&self.directory, survey, barred);
         planner.rings.retain(|ring, _| survey.rings[ring].has_quorum(&[]));
         for ring in Vec::from_iter(planner.rings.keys().copied()) {
-            planner.grow(ring, self.directory.rings[&ring].members.len());
+            planner.grow(ring, self.directory.rings[&ring.founded()].members.len());
             while planner.come_nearer(ring).is_some() {}
         }
         for site in self.directory.sites.keys() {
@@ -169,7 +169,7 @@ impl<'a> Planner<'a> {
 
     /// From the home that the ring was founded with, which is where its projects' users are.
     fn distance(&self, ring: RingId, site: SiteId) -> (bool, Duration) {
-        let home = self.directory.rings[&ring].members[0].site;
+        let home = self.directory.rings[&ring.founded()].members[0].site;
         (site != home, self.directory.delay(home, site))
     }
 

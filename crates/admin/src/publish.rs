@@ -80,10 +80,7 @@ impl Operator<Remote> {
         let fact = user.prove(user_key(revoked), Recency::Fresh).await?;
         let rings = directory.rings.values().filter(|founded| founded.ring != RingId::CATALOG);
         let imports = rings.map(async |founded| {
-            user.import(fact.clone(), founded.range.start.clone())
-                .await
-                .err()
-                .map(|error| (founded.ring, error))
+            user.import(fact.clone(), &founded.range).await.err().map(|error| (founded.ring, error))
         });
         Ok(join_all(imports).await.into_iter().flatten().collect())
     }

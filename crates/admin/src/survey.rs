@@ -39,6 +39,7 @@ pub struct Seat {
     pub view: View,
     pub activity: Activity,
     pub stocktaking: Option<Stocktaking>,
+    pub updates: u64,
 }
 
 impl<L: Line> Operator<L> {
@@ -51,11 +52,29 @@ impl<L: Line> Operator<L> {
                 _ => None,
             })
             .collect();
-        let ring = |id: &RingId| Some((*id, self.weigh(self.directory.lineage(*id)?, &reports)));
-        Survey {
-            voting: reports.iter().map(|(server, report)| (*server, report.voting)).collect(),
-            rings: self.directory.rings.keys().filter_map(ring).collect(),
+        let mut rings = BTreeMap::new();
+        // An announced offshoot is traced only if its parent's members do not show the way to it.
+        let founded = self.directory.rings.keys().filter_map(|id| self.directory.lineage(*id));
+        let mut unweighed = Vec::from_iter(founded);
+        while let Some(known) = unweighed.pop().or_else(|| self.trace_another(&rings, &reports)) {
+            let ring = self.weigh(known, &reports);
+            unweighed.extend(ring.lineage.offshoots(Epoch(0)));
+            rings.insert(ring.lineage.ring(), ring);
         }
+        Survey { voting: reports.iter().map(|(server, report)| (*server, report.voting)).collect(), rings }
+    }
+
+    fn trace_another(
+        &self,
+        found: &BTreeMap<RingId, RingSurvey>,
+        reports: &BTreeMap<ServerId, Report>,
+    ) -> Option<Lineage> {
+        let seats = reports.values().flat_map(|report| &report.seats);
+        seats.filter(|seat| !found.contains_key(&seat.ring)).find_map(|seat| {
+            let announced = &self.directory.announcements.get(&seat.ring)?.committee;
+            let lineage = self.directory.trace(&self.verifier, seat.ring, &seat.successions).ok()?;
+            (**lineage.committee_at(announced.epoch)? == *announced).then_some(lineage)
+        })
     }
 
     /// What each of these servers says that it holds, and how long it took to say so.
@@ -168,6 +187,7 @@ impl Seat {
             view: report.view,
             activity: report.activity,
             stocktaking: report.stocktaking,
+            updates: report.updates,
         }
     }
 }

@@ -65,7 +65,7 @@ impl Insider {
 
     fn keep(&mut self, snapshot: &Snapshot) {
         let head = &snapshot.certificate.head;
-        let ring = self.rings.entry(head.ring).or_default();
+        let ring = self.rings.entry(snapshot.ring()).or_default();
         if ring.snapshot.as_ref().is_none_or(|kept| kept.certificate.head.height < head.height) {
             ring.proposals.retain(|block| block.head.height > head.height);
             ring.snapshot = Some(snapshot.clone());

@@ -152,9 +152,12 @@ impl Profile {
         let client = Client::new(Arc::clone(&self.directory), self.site, Verifier::default());
         client.learn(memory.records);
         client.put_off_confirmation(memory.confirmation_due);
-        for (ring, (_, successions)) in &memory.successions {
+        // An offshoot becomes known by following its parent.
+        let (mut lineages, knows) =
+            (memory.successions, |ring| client.driver().knowledge(|it| it.knows(ring)));
+        while let Some((ring, (_, successions))) = lineages.extract_if(.., |ring, _| knows(*ring)).next() {
             // The catalog may since have shown that they were forged with stolen keys.
-            _ = client.follow(*ring, successions);
+            _ = client.follow(ring, &successions);
         }
         let user = client.user(self.key.clone());
         memory.floors.into_iter().for_each(|(ring, floor)| user.session().raise(ring, floor));

@@ -190,7 +190,8 @@ impl Pass {
     fn count(&mut self, now: Instant, snapshot: &Snapshot, yard: &mut Yard, out: &mut Vec<Action>) -> bool {
         if self.gatherings.is_empty() {
             let Some(bookmark) = self.bookmark.take() else { return false };
-            let Ok((contents, next)) = snapshot.state.contents(&bookmark, STEPS / 2) else {
+            let range = &snapshot.lineage.committee().range;
+            let Ok((contents, next)) = snapshot.state.contents(range, &bookmark, STEPS / 2) else {
                 self.found.lacking += 1;
                 return false;
             };

@@ -41,7 +41,7 @@ impl Fill {
             if self.queued.len() == QUEUED {
                 return false;
             }
-            self.queued.push_back((snapshot.certificate.head.ring, request.key.project, content));
+            self.queued.push_back((snapshot.ring(), request.key.project, content));
         }
         true
     }

@@ -92,7 +92,7 @@ impl Depot {
     fn on_event(&mut self, now: Instant, event: Event, out: &mut Vec<Action>) {
         match event {
             Event::Certified { snapshot, blocks } => {
-                let ring = snapshot.certificate.head.ring;
+                let ring = snapshot.ring();
                 let queued = self.fill.queue(&snapshot, &blocks);
                 self.census.take_in(ring, &blocks);
                 let unbroken = self.yard.seats.advance(snapshot, &blocks);

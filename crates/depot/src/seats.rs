@@ -23,14 +23,15 @@ impl Seats {
         Self { me, directory, verifier, snapshots: BTreeMap::new() }
     }
 
-    /// False if some blocks before these were never told, or if the members have changed. A leaver keeps
-    /// its copy until we have counted ours afresh, and a joiner's count as a guest may be long past.
+    /// False if some blocks before these were never told, or if the range or the members have changed. A leaver
+    /// keeps its copy until we have counted ours afresh, and a joiner's count as a guest may be long past.
     pub fn advance(&mut self, snapshot: Snapshot, blocks: &[Arc<Block>]) -> bool {
         let head = &snapshot.certificate.head;
         let follows = head.height.0.saturating_sub(blocks.len() as u64);
         let committee = Arc::clone(snapshot.lineage.committee());
-        self.snapshots.insert(head.ring, snapshot).is_some_and(|last| {
+        self.snapshots.insert(committee.ring, snapshot).is_some_and(|last| {
             last.lineage.committee().servers().eq(committee.servers())
+                && last.lineage.committee().range == committee.range
                 && last.certificate.head.height.0 == follows
         })
     }

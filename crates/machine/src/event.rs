@@ -5,11 +5,11 @@ use std::sync::Arc;
 use keel_proof::content::{ChunkId, Content};
 use keel_proof::state::State;
 use keel_proof::{Block, Certificate, Directory, Epoch, Invalid, Lineage, ProjectId, RingId, ServerId, Time};
-use keel_proof::{Verified, View};
+use keel_proof::{Head, Succession, Verified, View};
 use keel_wire::Tag;
 use keel_wire::admin::Stocktaking;
 
-use crate::Peer;
+use crate::{Context, Peer};
 
 /// A ring's state at a certified head: all that it takes to answer a query. Clones are cheap.
 #[derive(Clone)]
@@ -18,6 +18,23 @@ pub struct Snapshot {
     pub lineage: Lineage,
     pub certificate: Verified<Certificate>,
     pub state: State,
+}
+
+impl Snapshot {
+    /// An offshoot's first snapshot has a head of its parent.
+    pub fn ring(&self) -> RingId {
+        self.lineage.ring()
+    }
+
+    /// The first snapshot of the ring that split off at `head`, if one did. `state` is that head's.
+    pub fn of_offshoot(context: &Context, parent: &Lineage, head: &Head, state: &State) -> Option<Self> {
+        head.handover?;
+        let lineage = parent.offshoots(head.epoch).next()?;
+        let [Succession::Handover { certificate, .. }] = lineage.since(head.epoch) else { return None };
+        let certificate = Some(certificate.clone()).filter(|it| it.head == *head)?;
+        let certificate = context.verifier.certificate(parent.committee_at(head.epoch)?, certificate).ok()?;
+        Some(Self { state: state.branch(context.disk.nodes(lineage.ring())), lineage, certificate })
+    }
 }
 
 #[derive(Clone)]

@@ -60,6 +60,11 @@ impl KeyRange {
         Self { start: first(ring), end: first(RingId(ring.0.saturating_add(1))) }
     }
 
+    /// All of one project.
+    pub fn of(project: ProjectId) -> Self {
+        Self { start: Key::new(project, ""), end: Key::new(ProjectId(project.0.saturating_add(1)), "") }
+    }
+
     pub fn contains(&self, key: &Key) -> bool {
         self.start <= *key && *key < self.end
     }
@@ -100,6 +105,15 @@ impl Committee {
     /// The same ring in its next epoch, for the caller to amend.
     pub fn successor(&self, first_view: View) -> Self {
         Self { epoch: self.epoch.next(), first_view, recovered_from: None, ..self.clone() }
+    }
+
+    /// Both halves of a split, in the next epoch: this ring below `at`, and its offshoot from there on.
+    /// `None` if either would have no keys.
+    pub fn halves(&self, at: &Key, first_view: View) -> Option<[Self; 2]> {
+        let (mut lower, mut upper) = (self.successor(first_view), self.successor(first_view));
+        (lower.range.end, upper.range.start) = (at.clone(), at.clone());
+        upper.ring = self.ring.offshoot(&self.range);
+        (self.range.start < *at && *at < self.range.end).then_some([lower, upper])
     }
 
     pub fn statement(&self, claim: Claim) -> Statement {

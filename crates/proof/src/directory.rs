@@ -8,7 +8,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::catalog::{Announcement, Record};
 use crate::{Administrators, ClusterId, Committee, Document, Founding, Invalid, Key, Lineage, Order};
-use crate::{RingId, Role, Server, ServerId, Site, SiteId};
+use crate::{RingId, Role, Server, ServerId, Site, SiteId, Succession, Verifier};
 
 /// Assumed between sites whose round trip nobody configured.
 const DEFAULT_ROUND_TRIP_MS: u16 = 150;
@@ -113,6 +113,17 @@ impl Directory {
 
     pub fn lineage(&self, ring: RingId) -> Option<Lineage> {
         self.rings.get(&ring).cloned().map(Lineage::new)
+    }
+
+    /// The lineage of any ring, founded or split off, by its successions from the founding on.
+    pub fn trace(
+        &self,
+        verifier: &Verifier,
+        ring: RingId,
+        successions: &[Succession],
+    ) -> Result<Lineage, Invalid> {
+        let founded = self.lineage(ring.founded()).ok_or(Invalid::Malformed("no such ring was founded"))?;
+        founded.trace(verifier, ring, successions)
     }
 
     /// The ring in which this key's project was born.

@@ -1,10 +1,12 @@
 //! Names and counters, each of its own type so that one cannot be passed for another.
 
 use std::fmt;
+use std::num::ParseIntError;
+use std::str::FromStr;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{Hash, PublicKey};
+use crate::{Hash, KeyRange, PublicKey};
 
 macro_rules! id {
     ($(#[$doc:meta])* $name:ident($inner:ty)) => {
@@ -44,7 +46,13 @@ id!(
 );
 id!(SiteId(u16));
 id!(ServerId(u32));
-id!(RingId(u64));
+/// Founded rings count from 0. A ring that split off keeps its founded ancestor's number in the low half,
+/// and is written `3-9f04c2d1`.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize,
+)]
+pub struct RingId(pub u64);
+
 id!(
     /// The number of the ring that first held the project, then 96 bits of hash. The prefix is what
     /// puts the projects of one home in one contiguous range.
@@ -70,6 +78,37 @@ counter!(
 
 impl RingId {
     pub const CATALOG: Self = Self(0);
+    /// Every founded ring is below this.
+    pub const FIRST_OFFSHOOT: Self = Self(1 << 32);
+
+    /// The founded ring that this one is, or descends from.
+    pub fn founded(self) -> Self {
+        Self(self.0 % Self::FIRST_OFFSHOOT.0)
+    }
+
+    /// The ring that splits off while this one has this range. A range only shrinks, so each is new.
+    pub fn offshoot(self, range: &KeyRange) -> Self {
+        let [a, b, c, d, ..] = Hash::of("keel/offshoot/1", &(self, range)).0;
+        Self(u64::from(u32::from_be_bytes([a, b, c, d]).max(1)) << 32 | self.founded().0)
+    }
+}
+
+impl fmt::Display for RingId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self.0 >> 32 {
+            0 => self.0.fmt(f),
+            branch => f.pad(&format!("{}-{branch:08x}", self.founded().0)),
+        }
+    }
+}
+
+impl FromStr for RingId {
+    type Err = ParseIntError;
+
+    fn from_str(text: &str) -> Result<Self, ParseIntError> {
+        let (founded, branch) = text.split_once('-').unwrap_or((text, "0"));
+        Ok(Self(u64::from(u32::from_str_radix(branch, 16)?) << 32 | u64::from(founded.parse::<u32>()?)))
+    }
 }
 
 impl ProjectId {

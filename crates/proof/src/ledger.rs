@@ -52,10 +52,22 @@ impl Ledger {
     }
 
     pub fn replace_latest(&mut self, path: &str, previous: Option<&Version>, version: &Version) {
-        let is_file = |version: &Version| u64::from(version.content.is_some() && !path.starts_with(HIDDEN));
-        self.files = (self.files + is_file(version)).saturating_sub(previous.map_or(0, is_file));
-        self.live_bytes =
-            self.live_bytes.saturating_sub(previous.map_or(0, Version::size)).saturating_add(version.size());
+        previous.inspect(|previous| self.remove_latest(path, previous));
+        self.files += files_in(path, version);
+        self.live_bytes = self.live_bytes.saturating_add(version.size());
+    }
+
+    pub fn remove_latest(&mut self, path: &str, version: &Version) {
+        self.files = self.files.saturating_sub(files_in(path, version));
+        self.live_bytes = self.live_bytes.saturating_sub(version.size());
+    }
+
+    /// Counts in another ring's part of the same project.
+    pub fn add(&mut self, part: &Self) {
+        self.files = self.files.saturating_add(part.files);
+        self.live_bytes = self.live_bytes.saturating_add(part.live_bytes);
+        self.old_versions = self.old_versions.saturating_add(part.old_versions);
+        self.old_bytes = self.old_bytes.saturating_add(part.old_bytes);
     }
 
     pub fn add_old(&mut self, version: &Version) {
@@ -67,4 +79,8 @@ impl Ledger {
         self.old_versions = self.old_versions.saturating_sub(1);
         self.old_bytes = self.old_bytes.saturating_sub(version.size());
     }
+}
+
+fn files_in(path: &str, latest: &Version) -> u64 {
+    u64::from(latest.content.is_some() && !path.starts_with(HIDDEN))
 }

@@ -57,7 +57,7 @@ pub use layout::Layout;
 pub use ledger::{Ledger, Settings};
 pub use lineage::{Cut, Lineage, Succession};
 pub use mandate::{Charter, Mandate};
-pub use order::{Administrators, Command, Order, Seating, Sitter};
+pub use order::{Administrators, Command, Order, Seating, Sitter, Split};
 pub use pass::Pass;
 pub use placement::Placement;
 pub use query::{Answer, Found, Listed, Proof, Query};

@@ -1,9 +1,13 @@
 //! The chain of epochs that leads from a ring's founding to its present members.
+//!
+//! At a split the chain branches. The ring goes on with the lower keys, and its *offshoot* with the upper.
+//! An offshoot's lineage is its parent's up to the split, so its epochs and heights carry on from there.
 
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use crate::RingId;
 use crate::{Certificate, Command, Committee, Epoch, Head, Height, Invalid, Mandate, Verified, Verifier};
 
 /// How one epoch gave way to the next.
@@ -49,6 +53,19 @@ impl Succession {
         Some(Cut { epoch: next.epoch, height: last.height })
     }
 
+    /// The ring whose epoch it claims to end.
+    pub fn ring(&self) -> Result<RingId, Invalid> {
+        match self {
+            Self::Handover { certificate, .. } => Ok(certificate.head.ring),
+            Self::Recovery(mandate) => Ok(recovery(&mandate.order.command)?.1.ring),
+        }
+    }
+
+    /// The first committee of the ring that it claims to split off.
+    pub fn offshoot(&self) -> Option<&Committee> {
+        if let Self::Handover { successors, .. } = self { successors.get(1) } else { None }
+    }
+
     /// The epoch that it claims to end.
     pub fn ends(&self) -> Result<Epoch, Invalid> {
         match self {
@@ -81,6 +98,58 @@ impl Lineage {
     /// The newest committee known.
     pub fn committee(&self) -> &Arc<Committee> {
         self.committees.last().expect("a lineage starts with its founders")
+    }
+
+    pub fn ring(&self) -> RingId {
+        self.committee().ring
+    }
+
+    /// The rings that split off from this one, by the epochs from `since` on, each as it began.
+    pub fn offshoots(&self, since: Epoch) -> impl Iterator<Item = Self> {
+        let first = self.successions.len() - self.since(since).len();
+        (first..self.successions.len()).filter(|at| self.committees[*at].ring == self.ring()).filter_map(
+            |at| {
+                let founders = Arc::new(self.successions[at].offshoot()?.clone());
+                let committees = self.committees[..=at].iter().cloned().chain([founders]).collect();
+                Some(Self {
+                    committees: Arc::new(committees),
+                    successions: self.successions[..=at].to_vec().into(),
+                })
+            },
+        )
+    }
+
+    /// The rings that this one split off from, its parent first.
+    pub fn ancestors(&self) -> Vec<RingId> {
+        let mut rings: Vec<_> = self.committees.iter().rev().map(|committee| committee.ring).collect();
+        rings.dedup();
+        rings.split_off(1)
+    }
+
+    /// Follows successions through whichever splits lead to `ring`.
+    pub fn trace(
+        mut self,
+        verifier: &Verifier,
+        ring: RingId,
+        successions: &[Succession],
+    ) -> Result<Self, Invalid> {
+        for succession in successions {
+            if succession.ends()? >= self.committee().epoch {
+                self = self.turn_to(succession.ring()?)?;
+                self.extend(verifier, std::slice::from_ref(succession))?;
+            }
+        }
+        self.turn_to(ring)
+    }
+
+    /// Takes the other branch of the last succession, unless this is the ring already.
+    fn turn_to(self, ring: RingId) -> Result<Self, Invalid> {
+        if self.ring() == ring {
+            return Ok(self);
+        }
+        let last = Epoch(self.committee().epoch.0.saturating_sub(1));
+        let offshoot = self.offshoots(last).find(|offshoot| offshoot.ring() == ring);
+        offshoot.ok_or(Invalid::Ring { expected: self.ring(), found: ring })
     }
 
     pub fn committee_at(&self, epoch: Epoch) -> Option<&Arc<Committee>> {
@@ -121,11 +190,19 @@ impl Verifier {
                 if certificate.head.handover != Some(Head::digest_of_successors(successors)) {
                     return Err(Invalid::Malformed("a handover names other successors"));
                 }
+                if let Some(upper) = succession.offshoot() {
+                    let halves = current.halves(&upper.range.start, upper.first_view);
+                    if halves.is_none_or(|halves| halves != **successors) {
+                        return Err(Invalid::Malformed("a split's halves do not make up its ring"));
+                    }
+                }
                 successors.as_slice()
             }
             Succession::Recovery(mandate) => {
                 let (last, next) = recovery(self.mandate(current.cluster, mandate)?.into_inner())?;
-                if (last.ring, next.cluster, &next.range) != (current.ring, current.cluster, &current.range)
+                // An offshoot that has certified nothing goes on from a head of its parent.
+                if (last.ring.founded(), next.cluster, &next.range)
+                    != (current.ring.founded(), current.cluster, &current.range)
                     || last.epoch > current.epoch
                     || next.recovered_from != Some(last.hash())
                 {

@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::catalog::Record;
 use crate::{ClusterId, Hash, Invalid, PublicKey, SecretKey, Signature, Verified, Verifier, VersionNumber};
-use crate::{Committee, Epoch, Head, Member, RingId, ServerId, SiteId, Time};
+use crate::{Committee, Epoch, Head, Key, KeyRange, Member, RingId, ServerId, SiteId, Time};
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Administrators {
@@ -29,6 +29,18 @@ pub enum Command {
         last: Box<Head>,
         next: Box<Committee>,
     },
+    Split(Split),
+}
+
+/// A ring is to give its upper keys to a new ring of the same members.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Split {
+    pub ring: RingId,
+    /// It applies only while this is the ring's range, and so only once.
+    pub range: KeyRange,
+    /// The new ring's first key. With none, the ring takes the middle of its files.
+    pub at: Option<Key>,
+    pub expires: Time,
 }
 
 /// A ring is to change its members, once all who are new to it have copied its data.
@@ -76,6 +88,12 @@ impl Seating {
 impl From<Member> for Sitter {
     fn from(Member { server, site, identity, .. }: Member) -> Self {
         Self { server, site, identity }
+    }
+}
+
+impl Split {
+    pub fn applies_to(&self, committee: &Committee, time: Time) -> bool {
+        (self.ring, &self.range) == (committee.ring, &committee.range) && time <= self.expires
     }
 }
 

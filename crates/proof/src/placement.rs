@@ -33,9 +33,10 @@ impl Placement {
         Self(rankings.collect())
     }
 
-    /// All the site's secondaries, the one to ask first at the front.
+    /// All the site's secondaries, the one to ask first at the front. An offshoot has its parent's, which
+    /// hold its state already and learn of it by following the parent.
     pub fn ranked(&self, ring: RingId) -> &[ServerId] {
-        self.0.get(&ring).map_or(&[], Vec::as_slice)
+        self.0.get(&ring.founded()).map_or(&[], Vec::as_slice)
     }
 
     /// Those that follow the ring even when nobody reads it. The others follow it on demand, and decline

@@ -73,6 +73,18 @@ pub struct Answer {
 }
 
 impl Query {
+    /// The key whose ring to ask. An outcome is asked of the ring of its request's key.
+    pub fn key(&self) -> Option<Key> {
+        match self {
+            Self::Latest(key) | Self::Version(key, _) | Self::History { key, .. } | Self::Ledger(key) => {
+                Some(key.clone())
+            }
+            Self::List { prefix, from, .. } => Some(Key::new(prefix.project, from.max(&prefix.path))),
+            Self::Right(project, _) => Some(Key::new(*project, "")),
+            Self::Outcome(_) => None,
+        }
+    }
+
     /// Whether a ring with this range may answer. Otherwise one that gave a file away could prove it absent.
     pub fn within(&self, range: &KeyRange) -> bool {
         match self {

@@ -78,6 +78,8 @@ pub enum Op {
     Erase(VersionNumber),
     /// An owner ends a project that has no live files, and with it all old versions and rights.
     Close,
+    /// A member asks, under its identity key, for the split that the administrators have ordered.
+    Split(Box<Mandate>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

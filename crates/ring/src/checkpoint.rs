@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use keel_machine::{Action, Event, Instant, Part, Ticket, Write};
+use keel_machine::{Action, Event, Instant, Part, Snapshot, Ticket, Write};
 use keel_proof::{RingId, Time};
 
 use crate::seat::Seat;
@@ -17,6 +17,10 @@ pub(crate) struct Checkpoints {
     last: Ticket,
     /// `None` while one is being stored.
     due: Option<Instant>,
+    /// The one after which the log may be cut.
+    marked: Option<Ticket>,
+    /// The first states of offshoots, which have no log to replay.
+    pub newborn: Vec<Snapshot>,
     /// The times of the heads that are being stored.
     storing: Vec<(RingId, Time)>,
 }
@@ -24,7 +28,13 @@ pub(crate) struct Checkpoints {
 impl Checkpoints {
     /// `phase` spreads the servers' checkpoints over the period, so that no quorum is busy at once.
     pub fn new(now: Instant, phase: u8) -> Self {
-        Self { last: Ticket(0), due: Some(now + PERIOD * u32::from(phase) / 256), storing: Vec::new() }
+        Self {
+            last: Ticket(0),
+            marked: None,
+            newborn: Vec::new(),
+            due: Some(now + PERIOD * u32::from(phase) / 256),
+            storing: Vec::new(),
+        }
     }
 
     pub fn tick(&mut self, step: &mut Step, seats: &BTreeMap<RingId, Seat>) {
@@ -37,13 +47,24 @@ impl Checkpoints {
             seat.restate(step);
         }
         self.last.0 += 1;
+        self.marked = Some(self.last);
         let snapshots: Vec<_> = seats.values().filter_map(Seat::snapshot).collect();
-        let heads = snapshots.iter().map(|snapshot| &snapshot.certificate.head);
-        self.storing = heads.map(|head| (head.ring, head.time)).collect();
+        self.storing = snapshots.iter().map(|it| (it.ring(), it.certificate.head.time)).collect();
         step.out.push(Action::Checkpoint(self.last, snapshots));
     }
 
-    pub fn stored(&mut self, step: &mut Step) {
+    /// Before any later checkpoint of their parents, and before those can be abandoned.
+    pub fn store_newborn(&mut self, step: &mut Step) {
+        if !self.newborn.is_empty() {
+            self.last.0 += 1;
+            step.out.push(Action::Checkpoint(self.last, std::mem::take(&mut self.newborn)));
+        }
+    }
+
+    pub fn stored(&mut self, step: &mut Step, ticket: Ticket) {
+        if self.marked.take_if(|marked| *marked <= ticket).is_none() {
+            return;
+        }
         step.out.push(Action::Write(Write::Forget));
         let tell = |(ring, time)| Action::Tell(Part::Depot, Event::Checkpointed(ring, time));
         step.out.extend(self.storing.drain(..).map(tell));

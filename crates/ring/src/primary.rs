@@ -6,16 +6,17 @@ use std::time::Duration;
 
 use keel_machine::{Action, Context, Event, Input, Instant, Machine, Notice, Now, Peer, Recovered, Write};
 use keel_proof::{Attestation, Claim, Hash, Receipt, RingId, Seal, SecretKey, ServerId};
+use keel_proof::{Epoch, Lineage, Succession};
 use keel_wire::Message;
 use keel_wire::admin::Report;
 use keel_wire::reply::{Declined, Reply};
-use keel_wire::ring::{Progress, ToRing};
+use keel_wire::ring::{Progress, ToMember, ToRing};
 use keel_wire::tree::ToTree;
 
 use crate::checkpoint::Checkpoints;
-use crate::record::Record;
+use crate::record::{Record, SeatRecord};
 use crate::sealer::{Audience, Pledge, Sealer};
-use crate::seat::Seat;
+use crate::seat::{Bequest, Seat};
 use crate::step::Step;
 use crate::throughput::Throughput;
 
@@ -91,10 +92,18 @@ impl Primary {
             primary.seats.insert(seat.ring(), seat);
         }
         open_founded_seats(&mut primary.seats, step);
-        for (ring, log) in logs {
+        // An offshoot's log may build on a state that its parent's log leads to.
+        let mut logs: Vec<_> =
+            logs.into_iter().map(|(ring, log)| (logged_lineage(step, ring, &log), ring, log)).collect();
+        logs.sort_by_key(|(lineage, ..)| lineage.as_ref().map(|lineage| lineage.ancestors().len()));
+        for lineage in logs.iter().filter_map(|(lineage, ..)| lineage.clone()) {
+            primary.seats.entry(lineage.ring()).or_insert_with(|| Seat::new(step, lineage, None));
+        }
+        for (_, ring, log) in logs {
             if let Some(seat) = open_seat(&mut primary.seats, step, ring) {
                 seat.recover(step, log);
             }
+            hand_down(&mut primary.seats, step, &mut primary.checkpoints);
         }
         repeated.retain(|action| matches!(action, Action::Write(Write::Pin(..))));
         Self { pins: repeated, ..primary }
@@ -120,6 +129,7 @@ impl Primary {
                 step.reply(link, tag, report(step, self.seats.values()))
             }
             (Peer::Client(link), ToRing::Obey(tag, instruction)) => {
+                open_offshoot(&mut self.seats, step, instruction.ring, &instruction.successions);
                 let Some(seat) = open_seat(&mut self.seats, step, instruction.ring) else {
                     return step.reply(link, tag, Reply::Declined(Declined::NotHere(Vec::new())));
                 };
@@ -135,14 +145,29 @@ impl Primary {
                 self.seats.entry(ring).and_modify(|seat| seat.attest(step, from, nonce));
             }
             (Peer::Server(server), ToRing::Member { ring, epoch, message }) => {
+                if let ToMember::Standing(standing) = &message
+                    && step.is_primary(server)
+                {
+                    open_offshoot(&mut self.seats, step, ring, &standing.successions);
+                }
                 self.seats.entry(ring).and_modify(|seat| seat.on_member(step, server, epoch, message));
             }
             (Peer::Server(server), ToRing::Pulse(rings)) if step.is_primary(server) => {
                 // A pulse for a ring that we do not know of is how a wiped server finds its later seats.
+                let mut unknown = None;
                 for progress in rings {
-                    if let Some(seat) = open_seat(&mut self.seats, step, progress.ring) {
-                        seat.on_pulse(step, server, progress);
+                    match open_seat(&mut self.seats, step, progress.ring) {
+                        Some(seat) => seat.on_pulse(step, server, progress),
+                        None => unknown = Some(progress.ring),
                     }
+                }
+                // The directory does not say how an offshoot came to be, but its members do.
+                if let Some(ring) = unknown.filter(|ring| *ring != ring.founded()) {
+                    let message = ToMember::Inquire { nonce: Hash::default() };
+                    step.out.push(Action::Send(
+                        from,
+                        Message::Ring(ToRing::Member { ring, epoch: Epoch(0), message }),
+                    ));
                 }
             }
             _ => step.blame(from, keel_proof::Invalid::Malformed("a message from the wrong kind of peer")),
@@ -157,7 +182,7 @@ impl Primary {
         match event {
             Event::Directory(_) => open_founded_seats(&mut self.seats, step),
             Event::Copied(snapshot) => {
-                let ring = snapshot.certificate.head.ring;
+                let ring = snapshot.ring();
                 self.seats.entry(ring).and_modify(|seat| seat.on_copied(step, &snapshot));
             }
             Event::Stored { to, tag, ring, project, content, expires } => {
@@ -206,6 +231,7 @@ impl Primary {
         for seat in self.seats.values_mut() {
             seat.tick(step, stalled);
         }
+        hand_down(&mut self.seats, step, &mut self.checkpoints);
         self.checkpoints.tick(step, &self.seats);
         // A retired server's key could be stolen later, to make an old epoch pass as current.
         let sat_in = || self.seats.values().filter(|seat| seat.sat_under_this_key(step));
@@ -235,6 +261,12 @@ impl Primary {
         }
     }
 
+    fn start_offshoots(&mut self, now: Now, out: &mut Vec<Action>) {
+        let step = &mut self.shared.step(now, out);
+        hand_down(&mut self.seats, step, &mut self.checkpoints);
+        self.checkpoints.store_newborn(step);
+    }
+
     fn start(&mut self, now: Now, out: &mut Vec<Action>) {
         out.append(&mut self.pins);
         if std::mem::replace(&mut self.started, true) {
@@ -259,7 +291,7 @@ impl Machine for Primary {
             Input::Gone(link) => self.seats.values_mut().for_each(|seat| seat.on_gone(link)),
             Input::Event(event) => self.on_event(now, event, out),
             Input::Synced(ticket) => self.shared.sealer.synced(ticket),
-            Input::Checkpointed(_) => self.checkpoints.stored(&mut self.shared.step(now, out)),
+            Input::Checkpointed(ticket) => self.checkpoints.stored(&mut self.shared.step(now, out), ticket),
             Input::Signed(signature) => {
                 let Shared { context, sealer, throughput } = &mut self.shared;
                 let sealed = sealer.signed(signature);
@@ -274,6 +306,7 @@ impl Machine for Primary {
                 }
             }
         }
+        self.start_offshoots(now, out);
     }
 
     fn poll(&mut self, now: Now, out: &mut Vec<Action>) {
@@ -285,6 +318,7 @@ impl Machine for Primary {
         for seat in self.seats.values_mut() {
             seat.poll(step);
         }
+        self.start_offshoots(now, out);
         self.shared.sealer.poll(now.instant, out);
     }
 
@@ -315,5 +349,55 @@ fn open_founded_seats(seats: &mut BTreeMap<RingId, Seat>, step: &mut Step) {
     for committee in context.directory.rings.values().filter(|committee| committee.member(context.me).is_ok())
     {
         open_seat(seats, step, committee.ring);
+    }
+}
+
+/// Opens a seat in an offshoot that we have not heard of, if these successions lead to it.
+fn open_offshoot(
+    seats: &mut BTreeMap<RingId, Seat>,
+    step: &mut Step,
+    ring: RingId,
+    successions: &[Succession],
+) {
+    if let Entry::Vacant(vacant) = seats.entry(ring)
+        && ring != ring.founded()
+        && let Ok(lineage) = step.context.directory.trace(&step.context.verifier, ring, successions)
+    {
+        vacant.insert(Seat::new(step, lineage, None)).log_lineage(step);
+    }
+}
+
+/// For an offshoot, the lineage up to its first epoch. Its log replays the rest.
+fn logged_lineage(step: &Step, ring: RingId, log: &[SeatRecord]) -> Option<Lineage> {
+    let inherited = log.iter().filter_map(|record| match record {
+        SeatRecord::Succession(succession) if succession.ring() != Ok(ring) => Some(succession.clone()),
+        _ => None,
+    });
+    step.context.directory.trace(&step.context.verifier, ring, &Vec::from_iter(inherited)).ok()
+}
+
+/// Gives offshoots what their parents' seats have left for them.
+fn hand_down(seats: &mut BTreeMap<RingId, Seat>, step: &mut Step, checkpoints: &mut Checkpoints) {
+    let left = |(ring, seat): (&RingId, &mut Seat)| {
+        Some((*ring, seat.take_bequests())).filter(|(_, it)| !it.is_empty())
+    };
+    while let Some((parent, bequests)) = seats.iter_mut().find_map(left) {
+        for bequest in bequests {
+            match bequest {
+                Bequest::Lineage { lineage, in_touch } if !seats.contains_key(&lineage.ring()) => {
+                    let mut seat = Seat::new(step, lineage, None);
+                    seat.begin_offshoot(step, &seats[&parent], in_touch);
+                    seats.insert(seat.ring(), seat);
+                }
+                Bequest::Lineage { .. } => {}
+                Bequest::State(snapshot) => {
+                    if let Some(seat) = seats.get_mut(&snapshot.ring())
+                        && seat.inherit(step, &snapshot)
+                    {
+                        checkpoints.newborn.push(snapshot);
+                    }
+                }
+            }
+        }
     }
 }

@@ -96,19 +96,26 @@ impl Execution {
                 Announcement { committee: founded.committee(request.cluster), cuts: Vec::new() }
             }
         };
-        let before = known.committee.epoch;
+        let (before, mut offshoots) = (known.committee.epoch, Vec::new());
         for succession in successions {
             let next = self.rules.verifier.succession(&known.committee, succession);
             if let Some(next) = next.map_err(|_| Refusal::Invalid)? {
+                // Whoever reads that a range has shrunk must find where the rest went.
+                if let Some(committee) = succession.offshoot() {
+                    offshoots.push(Announcement { committee: committee.clone(), cuts: known.cuts.clone() });
+                }
                 known.committee = next.into_inner();
                 known.cuts.extend(succession.cut());
             }
         }
-        known.cuts.drain(..known.cuts.len().saturating_sub(ANNOUNCED_CUTS));
         if known.committee.epoch == before {
             return Ok(());
         }
-        self.publish(id, request, &Record::Announcement(known))
+        for mut new in offshoots.into_iter().chain([known]) {
+            new.cuts.drain(..new.cuts.len().saturating_sub(ANNOUNCED_CUTS));
+            self.publish(id, request, &Record::Announcement(new))?;
+        }
+        Ok(())
     }
 
     pub(crate) fn enrol(&mut self, id: RequestId, request: &Request, key: PublicKey) -> Step {

@@ -148,6 +148,7 @@ impl Execution {
             Op::Enrol(key) => self.enrol(id, request, *key)?,
             Op::Rekey { epoch, voting } => self.rekey(request, *epoch, *voting)?,
             Op::Join { mandate, epoch, voting } => self.join(request, mandate, *epoch, *voting)?,
+            Op::Split(mandate) => self.split(request, mandate)?,
         }
         Ok(Outcome::Saved(Default::default()))
     }
@@ -161,11 +162,15 @@ impl Execution {
     }
 
     pub(crate) fn finish(mut self, batch: &Batch) -> Result<Executed, MissingNode> {
-        if self.time.0 / FORGET_EVERY != self.parent.time.0 / FORGET_EVERY {
+        let new_second = self.time.0 / FORGET_EVERY != self.parent.time.0 / FORGET_EVERY;
+        if new_second {
             self.state.forget_outcomes(self.time - OUTCOME_RETENTION)?;
         }
         self.sweep(self.time.since(self.parent.time), batch.entries.len())?;
         self.write_ledgers()?;
+        if new_second {
+            self.shed()?;
+        }
         let (state, committee) = (self.state.finish()?, &self.rules.committee);
         let head = Head {
             cluster: committee.cluster,

@@ -16,6 +16,7 @@ mod join;
 mod rekey;
 mod retention;
 mod sharing;
+mod split;
 mod sweep;
 
 use std::sync::Arc;

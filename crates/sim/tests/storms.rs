@@ -3,7 +3,7 @@
 use keel_sim::{Detail, batch, storm};
 
 /// If the batch stops reaching one of these, the storms have gone soft.
-const PATHS: [&str; 10] = [
+const PATHS: [&str; 11] = [
     "asked for a new voting key",
     "caught up by a copy",
     "deposed a leader",
@@ -13,6 +13,7 @@ const PATHS: [&str; 10] = [
     "joined a view by its votes",
     "kept evidence",
     "left a parent that trailed",
+    "split off",
     "voted again for a handover",
 ];
 

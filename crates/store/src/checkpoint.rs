@@ -17,6 +17,7 @@ use keel_proof::{Blob, Certificate, Directory, Epoch, Hash, Height};
 use keel_proof::{RingId, Succession, Verifier};
 
 use crate::index::{Index, Table};
+use crate::loans::Loans;
 use crate::nodes::Nodes;
 
 /// Obsolete nodes outlive this many later checkpoints of their ring, as well as the configured time.
@@ -71,8 +72,7 @@ impl Checkpoint {
         verifier: &Verifier,
         nodes: Arc<dyn NodeSource>,
     ) -> Option<Snapshot> {
-        let mut lineage = directory.lineage(ring)?;
-        lineage.extend(verifier, &self.successions).ok()?;
+        let lineage = directory.trace(verifier, ring, &self.successions).ok()?;
         let committee = lineage.committee_at(self.certificate.head.epoch)?;
         let certificate = verifier.certificate(committee, self.certificate).ok()?;
         nodes.node(&certificate.head.root).ok()?;
@@ -89,6 +89,7 @@ pub struct Checkpointer {
     obsolete: BTreeMap<RingId, VecDeque<(Height, Instant)>>,
     /// The rings that this server has left, while any of their nodes remain.
     abandoned: BTreeSet<RingId>,
+    loans: Loans,
 }
 
 impl Checkpointer {
@@ -99,10 +100,11 @@ impl Checkpointer {
         directory: &Directory,
         verifier: &Verifier,
     ) -> (Self, Vec<Snapshot>) {
+        let loans = Loans::open(index.clone(), Arc::clone(&nodes));
         let stored = index.all(Table::Checkpoints).collect();
         let snapshots = Checkpoint::verify_all(stored, directory, verifier, |ring| nodes.source(ring));
-        let heads = snapshots.iter().map(|snapshot| &snapshot.certificate.head);
-        let latest: BTreeMap<_, _> = heads.map(|head| (head.ring, (head.height, head.root))).collect();
+        let heads = snapshots.iter().map(|snapshot| (snapshot.ring(), &snapshot.certificate.head));
+        let latest: BTreeMap<_, _> = heads.map(|(ring, head)| (ring, (head.height, head.root))).collect();
         let mut lists: Vec<(RingId, Height)> =
             index.all::<_, Vec<Hash>>(Table::Obsolete).map(|(key, _)| key).collect();
         lists.sort_unstable();
@@ -110,29 +112,32 @@ impl Checkpointer {
         for (ring, height) in lists {
             obsolete.entry(ring).or_default().push_back((height, Instant::now()));
         }
-        (Self { index, nodes, grace, latest, obsolete, abandoned: BTreeSet::new() }, snapshots)
+        (Self { index, nodes, grace, latest, obsolete, abandoned: BTreeSet::new(), loans }, snapshots)
     }
 
     /// Stores the snapshots durably. A crash keeps all of them or none.
     pub fn store(&mut self, snapshots: &[Snapshot]) -> io::Result<()> {
         let mut batch = self.index.batch();
         for snapshot in snapshots {
-            let head = &snapshot.certificate.head;
-            let previous = self.latest.get(&head.ring).copied();
+            let (ring, head) = (snapshot.ring(), &snapshot.certificate.head);
+            let previous = self.latest.get(&ring).copied();
             if previous.is_some_and(|(height, _)| height > head.height) {
                 continue;
             }
-            self.abandoned.remove(&head.ring);
-            self.nodes.flush(head.ring, &snapshot.state.map().unflushed())?;
-            batch.insert(Table::Checkpoints, &head.ring, &Checkpoint::of(snapshot));
-            self.latest.insert(head.ring, (head.height, head.root));
+            if previous.is_none() {
+                self.loans.begin(&snapshot.lineage, &mut batch);
+            }
+            self.abandoned.remove(&ring);
+            self.nodes.flush(ring, &snapshot.state.map().unflushed())?;
+            batch.insert(Table::Checkpoints, &ring, &Checkpoint::of(snapshot));
+            self.latest.insert(ring, (head.height, head.root));
             if let Some((_, old_root)) = previous.filter(|(_, root)| *root != head.root) {
-                let source = Rationed(self.nodes.source(head.ring), COMPARED_NODES.into());
+                let source = Rationed(self.nodes.source(ring), COMPARED_NODES.into());
                 let state = State::stored(head.root, Arc::new(source));
                 let hashes = state.map().obsolete_since(old_root).unwrap_or_default();
-                self.nodes.uncache(head.ring, &hashes);
-                batch.insert(Table::Obsolete, &(head.ring, head.height), &hashes);
-                self.obsolete.entry(head.ring).or_default().push_back((head.height, Instant::now()));
+                self.nodes.uncache(ring, &hashes);
+                batch.insert(Table::Obsolete, &(ring, head.height), &hashes);
+                self.obsolete.entry(ring).or_default().push_back((head.height, Instant::now()));
             }
         }
         batch.commit()?;
@@ -143,6 +148,7 @@ impl Checkpointer {
     pub fn abandon(&mut self, ring: RingId) -> io::Result<()> {
         let mut batch = self.index.batch();
         batch.remove(Table::Checkpoints, &ring);
+        self.loans.end(ring, &mut batch);
         for (height, _) in self.obsolete.remove(&ring).unwrap_or_default() {
             batch.remove(Table::Obsolete, &(ring, height));
         }
@@ -153,7 +159,8 @@ impl Checkpointer {
 
     /// Deletes the obsolete nodes whose grace has run out, and some of those that are abandoned.
     pub fn collect(&mut self) -> io::Result<()> {
-        if let Some(&ring) = self.abandoned.first() {
+        self.loans.repay(|ring| self.latest.get(&ring).map(|(_, root)| *root))?;
+        if let Some(&ring) = self.abandoned.iter().find(|ring| !self.loans.bind(**ring)) {
             let nodes = self.index.after::<(RingId, Hash), Blob>(Table::Nodes, Some(ring));
             let of_ring = nodes.map_while(|((of, hash), _)| (of == ring).then_some(hash));
             let hashes: Vec<_> = of_ring.take(ABANDONED_NODES).collect();
@@ -162,7 +169,7 @@ impl Checkpointer {
                 self.abandoned.remove(&ring);
             }
         }
-        for (ring, lists) in &mut self.obsolete {
+        for (ring, lists) in self.obsolete.iter_mut().filter(|(ring, _)| !self.loans.bind(**ring)) {
             // A ring whose checkpoint was dropped may pass through the states that had these nodes again.
             let Some((latest, _)) = self.latest.get(ring) else { continue };
             while lists.len() > GRACE_CHECKPOINTS

@@ -36,6 +36,8 @@ pub enum Table {
     Leases,
     /// How much has been discarded from each pack.
     Losses,
+    /// The ancestors whose nodes each new offshoot still reads.
+    Loans,
 }
 
 /// Clones share one index.

@@ -22,6 +22,7 @@ mod error;
 mod format;
 mod index;
 mod lane;
+mod loans;
 mod nodes;
 mod queue;
 mod syncer;

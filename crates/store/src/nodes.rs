@@ -30,6 +30,8 @@ pub struct Nodes {
     decoded: Cache<Name, Arc<Node>, BySize>,
     /// Copied from a peer, and not yet in the index.
     queued: Mutex<HashMap<Name, Blob>>,
+    /// Where an offshoot finds the nodes that it has not copied yet: see [`crate::loans`].
+    lenders: Mutex<HashMap<RingId, Vec<RingId>>>,
 }
 
 #[derive(Clone)]
@@ -45,19 +47,31 @@ struct OfRing(Arc<Nodes>, RingId);
 
 impl NodeSource for OfRing {
     fn node(&self, hash: &Hash) -> Result<Arc<Node>, MissingNode> {
-        let (nodes, name) = (&self.0, (self.1, *hash));
-        nodes.decoded.get(&name).or_else(|| nodes.load(name)).ok_or(MissingNode(*hash))
+        self.0.own(self.1, hash).or_else(|| self.0.borrowed(self.1, hash)).ok_or(MissingNode(*hash))
     }
 }
 
 impl Nodes {
     pub fn new(index: Index, memory_bytes: u64) -> Self {
         let decoded = Cache::with_weighter((memory_bytes >> 11) as usize, memory_bytes, BySize);
-        Self { index, decoded, queued: Mutex::default() }
+        Self { index, decoded, queued: Mutex::default(), lenders: Mutex::default() }
     }
 
     pub fn source(self: &Arc<Self>, ring: RingId) -> Arc<dyn NodeSource> {
         Arc::new(OfRing(Arc::clone(self), ring))
+    }
+
+    pub fn own(&self, ring: RingId, hash: &Hash) -> Option<Arc<Node>> {
+        self.decoded.get(&(ring, *hash)).or_else(|| self.load((ring, *hash)))
+    }
+
+    pub fn borrowed(&self, ring: RingId, hash: &Hash) -> Option<Arc<Node>> {
+        let lenders = self.lenders.lock().get(&ring)?.clone();
+        lenders.into_iter().find_map(|lender| self.own(lender, hash))
+    }
+
+    pub fn set_lenders(&self, ring: RingId, lenders: Vec<RingId>) {
+        self.lenders.lock().insert(ring, lenders);
     }
 
     /// Makes copied nodes readable until they are inserted.

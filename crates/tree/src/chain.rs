@@ -46,7 +46,8 @@ pub enum Pushed {
     Gap,
     /// No blocks lead there from our head. We are too far behind, or the ring was recovered from an earlier one.
     OutOfReach,
-    Advance(Snapshot, Vec<Arc<Block>>),
+    /// With the first snapshot of each ring that split off on the way.
+    Advance(Snapshot, Vec<Arc<Block>>, Vec<Snapshot>),
 }
 
 impl Chain {
@@ -156,14 +157,16 @@ impl Chain {
             return if later_epoch { Ok(Pushed::OutOfReach) } else { Err(elsewhere.into()) };
         }
         let (mut parent, mut state) = (self.head(), self.snapshot.state.clone());
+        let mut offshoots = Vec::new();
         for block in &blocks {
             let committee = Arc::clone(committee_of(&lineage, &block.head)?);
             let rules =
                 Rules { directory: context.directory.clone(), committee, verifier: context.verifier.clone() };
             state = rules.replay(parent, &state, block)?.state;
             parent = &block.head;
+            offshoots.extend(Snapshot::of_offshoot(context, &lineage, parent, &state));
         }
-        Ok(Pushed::Advance(Snapshot { lineage, certificate, state }, blocks))
+        Ok(Pushed::Advance(Snapshot { lineage, certificate, state }, blocks, offshoots))
     }
 }
 

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use keel_machine::{Action, Context, Event, Input, Instant, Machine, Now, Part, Peer, Recovered, Ticket};
-use keel_proof::RingId;
+use keel_proof::{Lineage, RingId};
 use keel_wire::Message;
 use keel_wire::admin::Holdings;
 use keel_wire::reply::{Declined, Reply};
@@ -43,7 +43,7 @@ impl Holder {
         };
         for snapshot in &recovered.snapshots {
             let holding = Holding::new(snapshot.lineage.clone(), Some(snapshot));
-            holder.holdings.insert(snapshot.certificate.head.ring, holding);
+            holder.holdings.insert(snapshot.ring(), holding);
         }
         holder.hold_our_share();
         holder
@@ -56,6 +56,23 @@ impl Holder {
             self.holdings.entry(ring).or_insert_with(|| Holding::new(founded, None));
         }
         self.unpolled = true;
+    }
+
+    /// The directory does not say how an offshoot came to be, so it is held from when its lineage is known.
+    fn hold(&mut self, lineage: &Lineage) {
+        self.holdings.entry(lineage.ring()).or_insert_with(|| Holding::new(lineage.clone(), None));
+    }
+
+    fn hold_offshoots(&mut self, now: Now, out: &mut Vec<Action>) {
+        for (lineage, first) in Vec::from_iter(self.holdings.values_mut().flat_map(Holding::take_offshoots)) {
+            self.hold(&lineage);
+            self.unpolled = true;
+            if let Some(first) = first
+                && let Some((holding, mut turn)) = self.enter(now, lineage.ring(), out)
+            {
+                holding.inherit(&mut turn, first);
+            }
+        }
     }
 
     /// `None` for a ring that we have never heard of.
@@ -115,12 +132,14 @@ impl Holder {
     fn on_event(&mut self, now: Now, event: Event, out: &mut Vec<Action>) {
         match event {
             Event::Certified { snapshot, blocks } => {
-                if let Some((holding, mut turn)) = self.enter(now, snapshot.certificate.head.ring, out) {
+                self.hold(&snapshot.lineage);
+                if let Some((holding, mut turn)) = self.enter(now, snapshot.ring(), out) {
                     holding.on_certified(&mut turn, snapshot, blocks);
                 }
             }
             Event::Behind { lineage, damaged } => {
-                if let Some((holding, mut turn)) = self.enter(now, lineage.committee().ring, out) {
+                self.hold(&lineage);
+                if let Some((holding, mut turn)) = self.enter(now, lineage.ring(), out) {
                     holding.on_behind(&mut turn, &lineage, damaged);
                 }
             }
@@ -183,6 +202,7 @@ impl Machine for Holder {
         self.follow_layout(out);
         self.for_each_holding(now, out, Holding::poll);
         self.unpolled = false;
+        self.hold_offshoots(now, out);
     }
 
     fn deadline(&self) -> Option<Instant> {

@@ -48,6 +48,10 @@ pub struct Holding {
     feed: Feed,
     supply: Supply,
     reads: Reads,
+    /// The splits that ended earlier epochs have been told to the holder.
+    offshoots_told: Epoch,
+    /// The first snapshots of offshoots, until they are told.
+    newborn: Vec<Snapshot>,
 }
 
 struct Following {
@@ -73,6 +77,8 @@ impl Holding {
             feed: Feed::default(),
             supply: Supply::default(),
             reads: Reads::new(),
+            offshoots_told: Epoch(0),
+            newborn: Vec::new(),
         }
     }
 
@@ -87,6 +93,21 @@ impl Holding {
         let copy = self.transfer.as_ref().map(|transfer| transfer.progress(now));
         let held = served.is_some() || copy.is_some() || self.following.is_some();
         held.then_some(HeldRing { ring: self.lineage.committee().ring, served, copy })
+    }
+
+    /// The rings that have split off since the last call, with their first state if we executed the split.
+    pub fn take_offshoots(&mut self) -> Vec<(Lineage, Option<Snapshot>)> {
+        let since = std::mem::replace(&mut self.offshoots_told, self.lineage.committee().epoch);
+        let known = self.lineage.offshoots(since).map(|lineage| (lineage, None));
+        known.chain(self.newborn.drain(..).map(|first| (first.lineage.clone(), Some(first)))).collect()
+    }
+
+    /// Starts from the state at the split, unless we have a state or are copying one.
+    pub fn inherit(&mut self, turn: &mut Turn, first: Snapshot) {
+        if self.chain.is_none() && self.transfer.is_none() {
+            turn.checkpoint(first.clone());
+            self.chain = Some(Chain::new(first));
+        }
     }
 
     fn learn(&mut self, lineage: &Lineage) {
@@ -268,7 +289,8 @@ impl Holding {
         match chain.map(|chain| chain.check(&turn.place.context, push)) {
             Some(Ok(Pushed::Stale)) => {}
             Some(Ok(Pushed::Level)) => self.current |= !more,
-            Some(Ok(Pushed::Advance(snapshot, blocks))) => {
+            Some(Ok(Pushed::Advance(snapshot, blocks, offshoots))) => {
+                self.newborn.extend(offshoots);
                 following.cut_off_at = turn.after(CUT_OFF);
                 self.current |= !more;
                 self.advance(turn, snapshot, blocks);

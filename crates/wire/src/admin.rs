@@ -39,6 +39,8 @@ pub struct SeatReport {
     pub activity: Activity,
     /// `None` while it is still comparing its chunks with the ring's versions.
     pub stocktaking: Option<Stocktaking>,
+    /// How many requests it has seen certified since it started.
+    pub updates: u64,
 }
 
 /// What a member found when it last went through a ring's versions.

@@ -12,4 +12,5 @@ mod operations;
 mod projects;
 mod seats;
 mod site_by_site;
+mod splits;
 mod writers;

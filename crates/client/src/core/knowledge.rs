@@ -5,15 +5,16 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use keel_machine::Instant;
+use keel_proof::KeyRange;
 use keel_proof::catalog::Announcement;
-use keel_proof::{Certificate, Committee, Directory, Epoch, Hash, Invalid, Key, Lineage, Query, RingId};
+use keel_proof::{Certificate, Committee, Directory, Epoch, Hash, Invalid, Key, Lineage, RingId};
 use keel_proof::{Cut, Placement, ServerId, SiteId, Succession, Verified, Verifier, View};
 
-use super::Floor;
 use super::content::PoorRelays;
 use super::gate::Gate;
 use super::route::Route;
 use super::suspicion::Suspicion;
+use super::{Floor, Session};
 use crate::{Error, Trouble};
 
 /// How long a server that lied is asked only when nobody else is left.
@@ -26,6 +27,8 @@ pub struct Knowledge {
     entropy: Hash,
     draws: u64,
     rings: BTreeMap<RingId, Ring>,
+    /// Whether some keys may have gone to another ring since the core last looked.
+    pub(super) redrawn: bool,
     placements: BTreeMap<SiteId, Placement>,
     /// By ring, and by whether the reads are fresh: a server may be good for one kind and not the other.
     routes: BTreeMap<(RingId, bool), Route>,
@@ -38,6 +41,8 @@ pub struct Knowledge {
 
 pub(crate) struct Ring {
     pub lineage: Lineage,
+    /// It split off by a handover that the catalog has since contradicted, and is sent nothing.
+    disowned: bool,
     /// Where its recoveries cut it, those from before the lineage included.
     cuts: Vec<Cut>,
     /// Of the newest certificate seen in this epoch.
@@ -63,6 +68,7 @@ impl Knowledge {
             entropy,
             draws: 0,
             rings: BTreeMap::new(),
+            redrawn: false,
             placements: BTreeMap::new(),
             routes: BTreeMap::new(),
             servers: Servers::default(),
@@ -84,8 +90,17 @@ impl Knowledge {
 
     /// Takes a newer directory of the same cluster.
     pub fn amend(&mut self, directory: Arc<Directory>) {
-        for (&id, lineage) in directory.rings.keys().filter_map(|id| Some((id, directory.lineage(*id)?))) {
-            let ring = self.rings.entry(id).or_insert_with(|| Ring::new(lineage));
+        self.rings.values_mut().for_each(|ring| ring.disowned = true);
+        let founded = directory.rings.values().map(|founders| (Arc::clone(founders), &[][..]));
+        let announced =
+            directory.announcements.values().map(|it| (Arc::new(it.committee.clone()), &it.cuts[..]));
+        for (root, cuts) in founded.chain(announced) {
+            let id = root.ring;
+            let ring = self
+                .rings
+                .entry(id)
+                .or_insert_with(|| Ring { cuts: cuts.to_vec(), ..Ring::new(Lineage::new(root)) });
+            ring.disowned = false;
             directory.announcements.get(&id).inspect(|announcement| ring.anchor(announcement));
             ring.lead(View(0), &directory, self.site);
         }
@@ -93,6 +108,30 @@ impl Knowledge {
             directory.sites.keys().map(|site| (*site, Placement::of(&directory, *site))).collect();
         self.directory = directory;
         self.routes.clear();
+        for id in Vec::from_iter(self.rings.iter().filter(|(_, ring)| !ring.disowned).map(|(id, _)| *id)) {
+            self.adopt_offshoots(id, Epoch(0));
+        }
+        self.redrawn = true;
+    }
+
+    /// Learns of the rings that split off from this one, and of theirs.
+    fn adopt_offshoots(&mut self, parent: RingId, since: Epoch) {
+        let Ring { lineage, cuts, .. } = &self.rings[&parent];
+        let (offshoots, cuts) = (Vec::from_iter(lineage.offshoots(since)), cuts.clone());
+        for lineage in offshoots {
+            let (id, first) = (lineage.ring(), lineage.committee());
+            let agrees = |known: &Ring| known.lineage.committee_at(first.epoch).is_some_and(|it| it == first);
+            if !self.rings.get(&id).is_some_and(|known| !known.disowned || agrees(known)) {
+                let cuts = cuts.iter().filter(|cut| cut.epoch < first.epoch).copied().collect();
+                let gate = self.rings.remove(&id).map(|known| known.gate).unwrap_or_default();
+                let (first_view, mut ring) = (first.first_view, Ring { cuts, gate, ..Ring::new(lineage) });
+                ring.lead(first_view, &self.directory, self.site);
+                self.rings.insert(id, ring);
+            }
+            self.ring(id).disowned = false;
+            self.redrawn = true;
+            self.adopt_offshoots(id, Epoch(0));
+        }
     }
 
     pub fn lineages(&self) -> impl Iterator<Item = &Lineage> {
@@ -109,6 +148,7 @@ impl Knowledge {
             ring.view = View(0);
             ring.lead(ring.committee().first_view, &self.directory, self.site);
             self.routes.retain(|(ring, _), _| *ring != id);
+            self.adopt_offshoots(id, before);
         }
         result
     }
@@ -127,18 +167,26 @@ impl Knowledge {
         self.route(ring, false).0.nearest().chain(members).collect()
     }
 
+    /// If we know of a split from one half alone, the two overlap, and the later epoch is right.
     pub fn ring_of(&self, key: &Key) -> Result<RingId, Error> {
-        let holder = self.rings.iter().find(|(_, ring)| ring.committee().range.contains(key));
-        holder.map(|(id, _)| *id).ok_or(Error::NoRing)
+        let founded = key.project.born_in();
+        let offshoots = self.rings.range(RingId::FIRST_OFFSHOOT..).filter(|(id, _)| id.founded() == founded);
+        let family = self.rings.get(&founded).into_iter().chain(offshoots.map(|(_, ring)| ring));
+        let holders =
+            family.filter(|ring| !ring.disowned).map(Ring::committee).filter(|it| it.range.contains(key));
+        holders.max_by_key(|it| it.epoch).map(|it| it.ring).ok_or(Error::NoRing)
     }
 
-    pub(crate) fn ring_asked(&self, query: &Query) -> Result<RingId, Error> {
-        match query {
-            Query::Latest(key) | Query::Version(key, _) | Query::Ledger(key) => self.ring_of(key),
-            Query::History { key, .. } | Query::List { prefix: key, .. } => self.ring_of(key),
-            Query::Right(project, _) => self.ring_of(&Key::new(*project, "")),
-            Query::Outcome(_) => Err(Error::Invalid(Invalid::Malformed("an outcome is recalled, not read"))),
-        }
+    /// Whether some of these keys are known to have gone to a ring of their own.
+    pub(crate) fn is_divided(&self, range: &KeyRange) -> bool {
+        let offshoots = self.rings.range(RingId::FIRST_OFFSHOOT..).filter(|(_, ring)| !ring.disowned);
+        offshoots
+            .map(|(_, ring)| &ring.committee().range.start)
+            .any(|at| range.start < *at && *at < range.end)
+    }
+
+    pub(crate) fn knows(&self, ring: RingId) -> bool {
+        self.rings.contains_key(&ring)
     }
 
     pub(crate) fn ring(&mut self, id: RingId) -> &mut Ring {
@@ -196,6 +244,16 @@ impl Knowledge {
         }
     }
 
+    /// A user who has seen nothing of an offshoot may have seen what its ancestors lost.
+    pub(crate) fn check_inherited(&self, ring: RingId, session: &Session) -> Result<(), Error> {
+        if ring == ring.founded() || session.floor(ring) != Floor::default() {
+            return Ok(());
+        }
+        let mut kin =
+            session.floors().into_iter().filter(|(of, _)| of.founded() == ring.founded() && self.knows(*of));
+        kin.try_for_each(|(of, floor)| self.check_kept(of, floor))
+    }
+
     pub(crate) fn lacks_a_member(&self, ring: RingId) -> bool {
         self.committee(ring).servers().any(|server| !self.directory.servers.contains_key(&server))
     }
@@ -235,7 +293,14 @@ impl Knowledge {
 
 impl Ring {
     fn new(lineage: Lineage) -> Self {
-        Self { lineage, cuts: Vec::new(), view: View(0), save_time: Duration::ZERO, gate: Gate::default() }
+        Self {
+            lineage,
+            disowned: false,
+            cuts: Vec::new(),
+            view: View(0),
+            save_time: Duration::ZERO,
+            gate: Gate::default(),
+        }
     }
 
     /// ⚠ The catalog's word outranks any chain of handovers, which the thief of old keys could have made.

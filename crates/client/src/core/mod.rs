@@ -11,6 +11,7 @@ mod gate;
 mod knowledge;
 mod lateness;
 mod read;
+mod reroute;
 mod route;
 mod search;
 mod session;
@@ -43,6 +44,7 @@ use update::Update;
 /// An operation that takes this long may be asking members that have all been replaced.
 const DOUBT_AFTER: Duration = Duration::from_secs(2);
 
+#[derive(Clone)]
 pub enum Operation {
     Update(Prepared),
     /// `span` asks for those bytes of the version found too, if its content is a single chunk.
@@ -118,22 +120,28 @@ pub struct Core {
     knowledge: Knowledge,
     pending: BTreeMap<Tag, Pending>,
     timers: BTreeSet<(Instant, Tag)>,
+    /// For each operation that has begun again in another ring: the tag of its present errand.
+    rerouted: BTreeMap<Tag, Tag>,
     last_tag: Tag,
     next_doubt: Instant,
 }
 
 struct Pending {
+    call: Call,
+    ring: RingId,
     errand: Box<dyn Errand>,
-    began: Instant,
     timer: Instant,
-    deadline: Instant,
-    passage: Option<Passage>,
+    /// Whether it is a small update that has passed its ring's gate.
+    admitted: bool,
 }
 
-/// Where a small update stands with its ring's gate.
-enum Passage {
-    Waiting(Session, Prepared),
-    Open(RingId),
+/// What the caller asked for, and under which tag it hears of the end.
+struct Call {
+    tag: Tag,
+    session: Session,
+    operation: Operation,
+    began: Instant,
+    deadline: Instant,
 }
 
 impl Core {
@@ -143,6 +151,7 @@ impl Core {
             knowledge: Knowledge::new(directory, site, verifier, entropy),
             pending: BTreeMap::new(),
             timers: BTreeSet::new(),
+            rerouted: BTreeMap::new(),
             last_tag: Tag(0),
             next_doubt: Instant::default(),
         }
@@ -162,46 +171,48 @@ impl Core {
         out: &mut Vec<Output>,
     ) -> Tag {
         self.last_tag.0 += 1;
-        let tag = self.last_tag;
-        let passage = match &operation {
-            Operation::Update(prepared) if prepared.request().large_content().is_none() => {
-                Some(Passage::Waiting(session.clone(), prepared.clone()))
-            }
-            _ => None,
-        };
-        match Self::errand(&mut Turn { now, tag, knowledge: &mut self.knowledge, out }, session, operation) {
-            Ok(errand) => {
-                let deadline = now.instant + patience;
-                self.pending
-                    .insert(tag, Pending { errand, began: now.instant, timer: deadline, deadline, passage });
-                self.timers.insert((deadline, tag));
-                self.run(now, tag, out, |errand, turn| errand.advance(turn));
-            }
-            Err(error) => out.push(Output::Finished(tag, Err(error))),
-        }
+        let (tag, began) = (self.last_tag, now.instant);
+        let call = Call { tag, session: session.clone(), operation, began, deadline: began + patience };
+        self.begin(now, tag, call, out);
         self.admit(now, out);
         tag
     }
 
+    fn begin(&mut self, now: Now, tag: Tag, call: Call, out: &mut Vec<Output>) {
+        let turn = &mut Turn { now, tag, knowledge: &mut self.knowledge, out };
+        let ring = call.operation.ring(turn.knowledge);
+        match ring.and_then(|ring| Ok((ring, Self::errand(turn, &call.session, call.operation.clone())?))) {
+            Ok((ring, errand)) => {
+                self.timers.insert((call.deadline, tag));
+                self.pending
+                    .insert(tag, Pending { timer: call.deadline, call, ring, errand, admitted: false });
+                self.run(now, tag, out, |errand, turn| errand.advance(turn));
+            }
+            Err(error) => out.push(Output::Finished(call.tag, Err(error))),
+        }
+    }
+
     /// Begins the updates that their gates now have room for.
     fn admit(&mut self, now: Now, out: &mut Vec<Output>) {
+        self.reroute(now, out);
         while let Some(&ring) = self.knowledge.stirred.last() {
             let Some(tag) = self.knowledge.ring(ring).gate.admit() else {
                 self.knowledge.stirred.pop();
                 continue;
             };
-            let waiting = self
-                .pending
-                .get_mut(&tag)
-                .and_then(|pending| Some((pending.passage.replace(Passage::Open(ring))?, pending)));
-            let Some((Passage::Waiting(session, prepared), pending)) = waiting else {
+            let Some(Pending {
+                call: Call { session, operation: Operation::Update(prepared), .. },
+                errand,
+                admitted,
+                ..
+            }) = self.pending.get_mut(&tag)
+            else {
                 self.knowledge.ring(ring).gate.left();
                 continue;
             };
             let turn = &mut Turn { now, tag, knowledge: &mut self.knowledge, out };
-            pending.errand = Box::new(
-                Update::new(turn, session, prepared).expect("its ring was known when it was queued"),
-            );
+            (*errand, *admitted) =
+                (Box::new(Update::new(turn, session.clone(), prepared.clone(), ring)), true);
             self.run(now, tag, out, |errand, turn| errand.advance(turn));
         }
     }
@@ -224,25 +235,28 @@ impl Core {
                 Box::new(Fetch::new(turn, session, &key, need, queued)?)
             }
             Operation::Read { query, span, recency } => {
-                let ring = turn.knowledge.ring_asked(&query)?;
-                Box::new(Read::new(turn, session, ring, query, span, recency))
+                Box::new(Read::new(turn, session, reroute::key_of(&query)?, query, span, recency)?)
             }
             Operation::Recall { key, request } => {
-                let ring = turn.knowledge.ring_of(&key)?;
-                Box::new(Read::new(turn, session, ring, Query::Outcome(request), None, Recency::Fresh))
+                Box::new(Read::new(turn, session, key, Query::Outcome(request), None, Recency::Fresh)?)
             }
         })
     }
 
     /// Forgets an operation. An update that was sent may still apply.
     pub fn cancel(&mut self, tag: Tag) {
-        if let Some(pending) = self.pending.remove(&tag) {
-            self.timers.remove(&(pending.timer, tag));
-            if let Some(Passage::Open(ring)) = pending.passage {
-                self.knowledge.ring(ring).gate.left();
-                self.knowledge.stirred.push(ring);
-            }
+        self.end(self.rerouted.get(&tag).copied().unwrap_or(tag));
+    }
+
+    fn end(&mut self, tag: Tag) -> Option<Call> {
+        let Pending { call, ring, timer, admitted, .. } = self.pending.remove(&tag)?;
+        self.timers.remove(&(timer, tag));
+        self.rerouted.remove(&call.tag);
+        if admitted {
+            self.knowledge.ring(ring).gate.left();
+            self.knowledge.stirred.push(ring);
         }
+        Some(call)
     }
 
     pub fn receive(&mut self, now: Now, from: ServerId, tag: Tag, reply: Reply, out: &mut Vec<Output>) {
@@ -263,11 +277,13 @@ impl Core {
     pub fn poll(&mut self, now: Now, out: &mut Vec<Output>) {
         let due: Vec<Tag> = self.timers.range(..=(now.instant, Tag(u64::MAX))).map(|(_, tag)| *tag).collect();
         for tag in due {
-            if now.instant.since(self.pending[&tag].began) > DOUBT_AFTER && self.next_doubt <= now.instant {
+            if now.instant.since(self.pending[&tag].call.began) > DOUBT_AFTER
+                && self.next_doubt <= now.instant
+            {
                 self.next_doubt = now.instant + DOUBT_AFTER;
                 out.push(Output::LayoutOutdated);
             }
-            if self.pending[&tag].deadline <= now.instant {
+            if self.pending[&tag].call.deadline <= now.instant {
                 self.run(now, tag, out, |errand, turn| Some(Err(errand.give_up(turn))));
             } else {
                 self.run(now, tag, out, |errand, turn| errand.advance(turn));
@@ -292,11 +308,10 @@ impl Core {
         let Some(pending) = self.pending.get_mut(&tag) else { return };
         let result = step(&mut *pending.errand, &mut Turn { now, tag, knowledge: &mut self.knowledge, out });
         if let Some(result) = result {
-            self.cancel(tag);
-            out.push(Output::Finished(tag, result));
+            out.extend(self.end(tag).map(|call| Output::Finished(call.tag, result)));
         } else {
             self.timers.remove(&(pending.timer, tag));
-            pending.timer = pending.errand.wake().min(pending.deadline);
+            pending.timer = pending.errand.wake().min(pending.call.deadline);
             self.timers.insert((pending.timer, tag));
         }
     }

@@ -8,7 +8,7 @@ use std::time::Duration;
 use keel_machine::Instant;
 use keel_proof::content::Slice;
 use keel_proof::limits::OUTCOME_RETENTION;
-use keel_proof::{Answer, Blob, Epoch, Found, Freshness, Hash, Invalid, ProjectId, Query, RequestKey};
+use keel_proof::{Answer, Blob, Epoch, Found, Freshness, Hash, Invalid, Key, ProjectId, Query, RequestKey};
 use keel_proof::{RingId, ServerId, Time, Version};
 use keel_wire::Message;
 use keel_wire::reply::{Declined, Reply};
@@ -22,6 +22,8 @@ use crate::{Account, Certified, Error, Trouble};
 pub(crate) struct Read {
     session: Session,
     ring: RingId,
+    /// What picked the ring.
+    key: Key,
     query: Query,
     span: Option<Span>,
     /// The newest epoch that the client or the user knew when the read began.
@@ -37,11 +39,15 @@ impl Read {
     pub fn new(
         turn: &mut Turn,
         session: Session,
-        ring: RingId,
+        key: Key,
         query: Query,
         span: Option<Span>,
         recency: Recency,
-    ) -> Self {
+    ) -> Result<Self, Error> {
+        let ring = turn.knowledge.ring_of(&key)?;
+        // ⚠ The user's floor for this key may be in a ring that we have not heard of.
+        let astray = session.saw_offshoot(|it| it.founded() == ring.founded() && !turn.knowledge.knows(it));
+        let recency = if astray { Recency::Fresh } else { recency };
         let (not_before, nonce) = match recency {
             Recency::Fresh => (Time(0), Some(turn.knowledge.draw())),
             Recency::Within(max_stale) => (turn.now.time - max_stale, None),
@@ -49,7 +55,7 @@ impl Read {
         let floor = session.floor(ring);
         let known = turn.knowledge.committee(ring).epoch;
         let (search, troubles) = (Search::new(ring, nonce.is_some()), Troubles::default());
-        Self { session, ring, query, span, known, floor, not_before, nonce, search, troubles }
+        Ok(Self { session, ring, key, query, span, known, floor, not_before, nonce, search, troubles })
     }
 
     fn ask(&self, turn: &mut Turn, server: Option<ServerId>) -> Step {
@@ -121,12 +127,18 @@ impl Read {
             age = Duration::ZERO;
         }
         let value = certificate.lookup(query, &answer.proof)?.into_inner();
+        // ⚠ Both halves of a split hold outcomes and rights, but only the key's own half has the latest.
+        // ⚠ A head from before a split speaks for both halves, and the user may have seen more of the other.
+        if !head.range.contains(&self.key) || turn.knowledge.is_divided(&head.range) {
+            return Err(Trouble::Retired);
+        }
         Ok(Certified { value, certificate, proof: answer.proof, age, server })
     }
 
     /// Raises the user's floor, unless the ring has lost what it stood on.
     fn witness<T>(&self, turn: &Turn, answer: &Certified<T>) -> Result<(), Error> {
         turn.knowledge.check_kept(self.ring, self.floor)?;
+        turn.knowledge.check_inherited(self.ring, &self.session)?;
         self.session.saw(&answer.certificate.head);
         Ok(())
     }

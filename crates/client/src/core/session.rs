@@ -85,6 +85,11 @@ impl Session {
         self.lock().clone()
     }
 
+    /// Whether the user has seen a ring that split off and that `unknown` holds for.
+    pub(crate) fn saw_offshoot(&self, unknown: impl Fn(RingId) -> bool) -> bool {
+        self.lock().range(RingId::FIRST_OFFSHOOT..).any(|(ring, _)| unknown(*ring))
+    }
+
     pub fn raise(&self, ring: RingId, floor: Floor) {
         self.lock().entry(ring).or_default().raise(floor);
     }

@@ -49,11 +49,10 @@ pub(crate) struct Update {
 }
 
 impl Update {
-    pub fn new(turn: &mut Turn, session: Session, prepared: Prepared) -> Result<Self, Error> {
-        let ring = turn.knowledge.ring_of(&prepared.request().key)?;
+    pub fn new(turn: &mut Turn, session: Session, prepared: Prepared, ring: RingId) -> Self {
         let (now, faults) = (turn.now.instant, turn.knowledge.committee(ring).faults());
         let network = turn.knowledge.ring(ring).save_time;
-        Ok(Self {
+        Self {
             session,
             prepared,
             ring,
@@ -71,7 +70,7 @@ impl Update {
             retries: 0,
             tally: Tally::default(),
             troubles: Troubles::default(),
-        })
+        }
     }
 
     fn begin(&mut self, turn: &mut Turn) {
@@ -209,7 +208,8 @@ impl Update {
         turn.knowledge.suspicion.answered(turn.now.instant, self.leader, faults, excess, since_shown);
         turn.knowledge.ring(self.ring).gate.answered(turn.now.instant);
         // A floor in the new epoch would hide a loss from this user's reads.
-        if turn.knowledge.check_kept(self.ring, self.session.floor(self.ring)).is_ok() {
+        let kept = turn.knowledge.check_kept(self.ring, self.session.floor(self.ring));
+        if kept.and_then(|()| turn.knowledge.check_inherited(self.ring, &self.session)).is_ok() {
             self.session.saw(&outcome.certificate.head);
         }
         Some(Ok(Done::Updated(outcome)))

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
+use keel_proof::KeyRange;
 use keel_proof::catalog::{self, Fact, Project, Record};
 use keel_proof::limits::PAGE_ITEMS;
 use keel_proof::{Answer, Condition, Epoch, Hash, Invalid, Key, Listed, Outcome, ProjectId, RingId};
@@ -209,7 +210,7 @@ impl User {
         if (project.owner, project.home, project.faults) != (self.key(), home, faults) {
             return Err(Error::NameTaken(project.name));
         }
-        self.import(self.fact(key, found), Key::new(project.id, "")).await?;
+        self.import(self.fact(key, found), &KeyRange::of(project.id)).await?;
         Ok(project)
     }
 
@@ -219,10 +220,10 @@ impl User {
         Ok(self.fact(key, found))
     }
 
-    /// Brings a record of the catalog into the ring that holds `into`.
-    pub async fn import(&self, fact: Fact, into: Key) -> Result<(), Error> {
+    /// Brings a record of the catalog into every ring that holds some of these keys.
+    pub async fn import(&self, fact: Fact, into: &KeyRange) -> Result<(), Error> {
         for op in fact.into_imports() {
-            self.submit(&self.prepare(into.clone(), op)?).await?.saved()?;
+            self.submit_across(into, op).await?.saved()?;
         }
         Ok(())
     }

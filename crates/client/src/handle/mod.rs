@@ -1,5 +1,6 @@
 //! What programs hold: a [`Client`] for the connections, and a [`User`] for each person behind it.
 
+mod across;
 mod catalog;
 mod confirmation;
 mod content;

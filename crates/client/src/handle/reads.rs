@@ -143,7 +143,8 @@ impl User {
     }
 
     async fn page(&self, prefix: &Key, query: Query, recency: Recency) -> Result<Certified<Page>, Error> {
-        let (reading, evidence) = self.ask(prefix, query, None, recency).await?;
+        let (reading, evidence) =
+            self.ask(&query.key().unwrap_or_else(|| prefix.clone()), query, None, recency).await?;
         let Found::Page { items, next } = reading.found else { unreachable!("a page was looked up") };
         Ok(evidence.with(Page { items, next }))
     }

@@ -38,7 +38,7 @@ impl User {
         project: ProjectId,
         grants: Vec<(PublicKey, Option<Right>)>,
     ) -> Result<Certified<Outcome>, Error> {
-        self.submit(&self.prepare(Key::new(project, ""), Op::Share { grants })?).await
+        self.submit_to_project(project, Op::Share { grants }).await
     }
 
     /// Carries the administrators' order to the catalog.

@@ -9,12 +9,16 @@ use super::{Pick, User};
 use crate::{Certified, Error, Recency};
 
 impl User {
-    /// A project's settings, and how much it holds.
+    /// A project's settings, and how much it holds in all its rings. The evidence is that of the last.
     pub async fn ledger(&self, project: ProjectId, recency: Recency) -> Result<Certified<Ledger>, Error> {
-        let key = Key::new(project, "");
-        let (reading, evidence) = self.ask(&key, Query::Ledger(key.clone()), None, recency).await?;
-        let Found::Ledger(ledger) = reading.found else { unreachable!("a ledger was looked up") };
-        Ok(evidence.with(ledger))
+        let (mut key, mut earlier) = (Key::new(project, ""), Ledger::default());
+        loop {
+            let (reading, evidence) = self.ask(&key, Query::Ledger(key.clone()), None, recency).await?;
+            let Found::Ledger(mut ledger) = reading.found else { unreachable!("a ledger was looked up") };
+            ledger.add(&earlier);
+            let Some(next) = evidence.next_part(project) else { return Ok(evidence.with(ledger)) };
+            (key, earlier) = (next, ledger);
+        }
     }
 
     pub async fn configure(
@@ -22,7 +26,7 @@ impl User {
         project: ProjectId,
         settings: Settings,
     ) -> Result<Certified<Outcome>, Error> {
-        self.submit(&self.prepare(Key::new(project, ""), Op::Configure(settings))?).await
+        self.submit_to_project(project, Op::Configure(settings)).await
     }
 
     /// Removes one old version for good. The outcome is `Absent` if it was not kept.
@@ -40,7 +44,11 @@ impl User {
         if project.owner != self.key() {
             return Err(Error::Refused(Refusal::Denied));
         }
-        let closed = self.submit(&self.prepare(Key::new(project.id, ""), Op::Close)?).await?;
+        // Or a project of several rings would be closed in those that come before its files.
+        if self.ledger(project.id, Recency::Fresh).await.is_ok_and(|ledger| ledger.files > 0) {
+            return Err(Error::Refused(Refusal::NotEmpty));
+        }
+        let closed = self.submit_to_project(project.id, Op::Close).await?;
         if closed.value != Outcome::Refused(Refusal::NoProject) {
             closed.saved()?;
         }

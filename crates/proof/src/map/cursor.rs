@@ -112,6 +112,27 @@ impl Cursor {
         self.settle(fetch)
     }
 
+    /// Moves to the item that is about `share` 65,536ths of the way through the tree, and gives how many
+    /// items the tree would have if all its nodes were as full as those on the way.
+    pub(crate) fn sample(
+        &mut self,
+        fetch: &mut impl Fetch,
+        share: u16,
+    ) -> Result<(u64, Option<Item<'_>>), MissingNode> {
+        let Some(root) = &self.root else { return Ok((0, None)) };
+        self.path = vec![(fetch.fetch(root)?, 0)];
+        let (mut share, mut items) = (usize::from(share), 1u64);
+        while let Some((node, index)) = self.path.last_mut() {
+            (*index, share) = ((share * node.len()) >> 16, (share * node.len()) & 0xffff);
+            items = items.saturating_mul(node.len() as u64);
+            if node.level() == 0 {
+                break;
+            }
+            self.enter_child(fetch)?;
+        }
+        Ok((items, self.item()))
+    }
+
     /// Goes to where `key` belongs in its leaf, and keeps the part of the path that leads there too.
     fn descend(&mut self, fetch: &mut impl Fetch, key: &[u8]) -> Result<(), MissingNode> {
         let Some(root) = &self.root else { return Ok(()) };

@@ -67,6 +67,10 @@ impl Editor {
         self.cut(section, key, Cut::Before)
     }
 
+    pub(crate) fn remove_section(&mut self, section: &[u8]) -> Result<(), MissingNode> {
+        self.sections.remove(&*self.base.nodes, section, Cut::At)
+    }
+
     pub(crate) fn finish(self) -> Result<Map, MissingNode> {
         if matches!(self.sections, Tree::Sealed(_)) {
             return Ok(self.base);

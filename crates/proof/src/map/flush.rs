@@ -26,6 +26,14 @@ impl Map {
         Arc::new(Pinned { unflushed, nodes: Arc::clone(&self.nodes) })
     }
 
+    /// The same map, to be changed and flushed to `nodes` apart from this one. What is flushed already is
+    /// not copied: it is read from this map's source for as long as `nodes` lacks it.
+    pub fn branch(&self, nodes: Arc<dyn NodeSource>) -> Self {
+        let held = self.root.held.as_ref().and_then(|root| root.unflushed_copy());
+        let nodes = Arc::new(Borrowing { own: nodes, lender: Arc::clone(&self.nodes) });
+        Self { root: Link { hash: self.root.hash, held }, nodes }
+    }
+
     /// The nodes of an earlier, flushed map that this one lacks, and so every later one too.
     /// It reads only the nodes in which the two differ.
     pub fn obsolete_since(&self, old_root: Hash) -> Result<Vec<Hash>, MissingNode> {
@@ -78,5 +86,16 @@ struct Pinned {
 impl NodeSource for Pinned {
     fn node(&self, hash: &Hash) -> Result<Arc<Node>, MissingNode> {
         self.unflushed.get(hash).cloned().map_or_else(|| self.nodes.node(hash), Ok)
+    }
+}
+
+struct Borrowing {
+    own: Arc<dyn NodeSource>,
+    lender: Arc<dyn NodeSource>,
+}
+
+impl NodeSource for Borrowing {
+    fn node(&self, hash: &Hash) -> Result<Arc<Node>, MissingNode> {
+        self.own.node(hash).or_else(|_| self.lender.node(hash))
     }
 }

@@ -78,6 +78,14 @@ impl Node {
         *self.held.write().unwrap_or_else(PoisonError::into_inner) = Vec::new();
     }
 
+    /// A copy of this node and those it holds, to be flushed apart from them. `None` if it is flushed.
+    pub(super) fn unflushed_copy(&self) -> Option<Arc<Self>> {
+        let held: Vec<_> = self.held().iter().map(|child| child.as_ref()?.unflushed_copy()).collect();
+        let (bytes, offsets) = (self.bytes.clone(), self.offsets.clone());
+        let copy = Self { hash: self.hash, bytes, offsets, held: held.into(), flushed: false.into() };
+        (!self.is_flushed()).then(|| Arc::new(copy))
+    }
+
     pub(super) fn is_flushed(&self) -> bool {
         self.flushed.load(Ordering::Acquire)
     }

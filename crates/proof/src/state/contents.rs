@@ -4,7 +4,7 @@ use super::State;
 use super::schema::versions_of;
 use crate::content::Content;
 use crate::map::{MissingNode, Node};
-use crate::{ProjectId, Version};
+use crate::{KeyRange, ProjectId, Version};
 
 /// Where a walk over a state's versions goes on. It may go on in a later state, but then misses what was
 /// put behind it. The default is the start.
@@ -24,10 +24,11 @@ pub fn contents_of(node: &Node) -> Contents {
 }
 
 impl State {
-    /// The content of every kept version, in pieces that take about `limit` steps each. A piece may be
+    /// The content of every kept version in the range, in pieces that take about `limit` steps each. A piece may be
     /// empty and not the last.
     pub fn contents(
         &self,
+        range: &KeyRange,
         from: &Bookmark,
         limit: usize,
     ) -> Result<(Contents, Option<Bookmark>), MissingNode> {
@@ -35,9 +36,10 @@ impl State {
         let mut next_section = from.section.clone();
         while let Some((section, mut cursor)) = reader.section_from(&next_section)? {
             let start = if section == from.section { from.key.as_slice() } else { &[] };
-            if let Some(project) = versions_of(&section) {
-                let mut item = cursor.seek(&mut reader, start)?;
-                while let Some(version) = item {
+            if let Some(project) = versions_of(&section).filter(|project| range.meets(*project)) {
+                let [first, end] = Self::bounds(range, project, &section);
+                let mut item = cursor.seek(&mut reader, start.max(first.as_deref().unwrap_or_default()))?;
+                while let Some(version) = item.filter(|it| end.as_deref().is_none_or(|end| it.key() < end)) {
                     if steps >= limit.max(1) {
                         return Ok((contents, Some(Bookmark { section, key: version.key().to_vec() })));
                     }

@@ -120,8 +120,12 @@ impl Listing<'_> {
                 cursor.next(map)?
             };
         }
-        let next = self.end.filter(|end| self.covers(end)).map(str::to_owned);
-        Ok(Found::Page { items, next })
+        // A folder that goes on in the next ring is listed once.
+        let next = match (self.end, items.last()) {
+            (Some(end), Some(Listed::Folder { path })) if end.starts_with(path) => past(path),
+            (end, _) => end.map(str::to_owned),
+        };
+        Ok(Found::Page { items, next: next.filter(|next| self.covers(next)) })
     }
 
     fn covers(&self, path: &str) -> bool {
@@ -134,4 +138,11 @@ impl Listing<'_> {
         let (start, delimiter) = (self.prefix.path.len(), self.delimiter?);
         path[start..].find(delimiter).map(|at| &path[..start + at + delimiter.len()])
     }
+}
+
+/// The first path after all those that start with `folder`.
+fn past(folder: &str) -> Option<String> {
+    let stem = folder.trim_end_matches(char::MAX);
+    let (at, last) = stem.char_indices().next_back()?;
+    Some(format!("{}{}", &stem[..at], (last..=char::MAX).nth(1)?))
 }

@@ -2,6 +2,7 @@
 
 mod changes;
 mod contents;
+mod halves;
 mod lookup;
 mod schema;
 mod upkeep;

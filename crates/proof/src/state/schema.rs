@@ -54,6 +54,21 @@ pub(super) fn section(project: ProjectId, part: Part) -> [u8; 18] {
     name
 }
 
+/// The project, if this section is one of a project's.
+pub(super) fn project_of(section: &[u8]) -> Option<ProjectId> {
+    let [PROJECT, id @ .., _] = section else { return None };
+    Some(ProjectId(u128::from_be_bytes(id.try_into().ok()?)))
+}
+
+/// Where a path's entries begin, if this is a section whose keys are in the order of the paths.
+pub(super) fn place_of(path: &str, section: &[u8]) -> Option<Vec<u8>> {
+    match section.last().copied()? {
+        part if part == Part::Files as u8 => Some(path.into()),
+        part if part == Part::History as u8 => Some(history_prefix(path)),
+        _ => None,
+    }
+}
+
 /// The project, if this section's values are versions.
 pub(super) fn versions_of(section: &[u8]) -> Option<ProjectId> {
     let [PROJECT, id @ .., part] = section else { return None };

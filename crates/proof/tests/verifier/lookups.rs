@@ -161,7 +161,7 @@ proptest! {
     fn a_walk_and_the_nodes_name_the_content_of_every_version(writes in writes(), limit in 0..20usize) {
         let (ring, mut walked, mut from) = (Ring::new(writes), Vec::new(), Some(Bookmark::default()));
         while let Some(bookmark) = from {
-            let (contents, next) = ring.state.contents(&bookmark, limit).unwrap();
+            let (contents, next) = ring.state.contents(&committee(1).range, &bookmark, limit).unwrap();
             prop_assert!(contents.len() <= limit.max(1));
             walked.extend(contents);
             from = next;

@@ -20,9 +20,10 @@ const LONGEST: Duration = Duration::from_secs(24 * 3600);
 /// A clean record for this many times its last period starts the doubling afresh.
 const FORGIVEN_AFTER: u32 = 8;
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(super) struct Bench(BTreeMap<ServerId, Benched>);
 
+#[derive(Clone)]
 struct Benched {
     until: Instant,
     period: Duration,

@@ -371,6 +371,10 @@ impl Seat {
             return;
         }
         step.rare(self.ring(), "caught up by a copy");
+        self.jump_to(step, snapshot);
+    }
+
+    pub(super) fn jump_to(&mut self, step: &mut Step, snapshot: &Snapshot) {
         // The candidates were built on the old state. They may be prepared, so they are executed again.
         let candidates = self.chain.take_candidates();
         self.catch_up.damaged = false;

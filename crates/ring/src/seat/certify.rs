@@ -68,6 +68,7 @@ impl Seat {
             self.follow(step, &[handover]).expect("we executed this handover, and verified its certificate");
         }
         for held in &finals {
+            self.bequeath(step, held);
             self.membership.count(held);
             step.throughput.count(step.now.instant, held.executed.outcomes.len(), held.content_bytes);
             for (request, _) in &held.executed.outcomes {
@@ -150,6 +151,10 @@ impl Seat {
         let (led, start) = (self.term.leader() == self.me, Tip::from(last.last_head()));
         let ended = std::mem::replace(&mut self.term, Term::new(Arc::clone(self.lineage.committee()), start));
         self.watch.epoch_began();
+        if self.term.committee.range != ended.committee.range {
+            self.announce_offshoots(old);
+            self.send_on_the_disowned(step);
+        }
         if let Some(cut) = last.cut() {
             self.catch_up.give_up_above(cut.height);
             self.rejoin.expect_no_more_than(cut.height);

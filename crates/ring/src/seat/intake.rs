@@ -23,7 +23,12 @@ const NEW_LEADER_GRACE: Duration = Duration::from_millis(50);
 impl Seat {
     pub fn on_submit(&mut self, step: &mut Step, link: Link, asker: Asker, update: Update) {
         let request = update.entry.signed.request.request_key();
-        if self.wait(step, request, Waiter { link, asker, early: false })
+        let waiter = Waiter { link, asker, early: false };
+        if asker.epoch < self.term.committee.epoch
+            && !self.term.committee.range.contains(&update.entry.signed.request.key)
+        {
+            self.send_on(step, &waiter);
+        } else if self.wait(step, request, waiter)
             && let Err(declined) = self.take_in(step, request, update, false)
         {
             step.reply(link, asker.tag, Reply::Declined(declined));
@@ -54,8 +59,7 @@ impl Seat {
     /// Answers now if it can. Returns whether the request is still open.
     fn wait(&mut self, step: &mut Step, request: RequestKey, waiter: Waiter) -> bool {
         if !self.is_member() {
-            let successions = self.lineage.since(waiter.asker.epoch).to_vec();
-            step.reply(waiter.link, waiter.asker.tag, Reply::Declined(Declined::NotHere(successions)));
+            self.send_on(step, &waiter);
             return false;
         }
         let decided = self.is_decided(&request);
@@ -128,7 +132,9 @@ impl Seat {
     fn is_entitled(&self, step: &Step, Request { cluster, author, key, op, .. }: &Request) -> bool {
         let (Context { verifier, directory, .. }, state) = (step.context, &self.chain.last().state);
         match op {
-            Op::Rekey { .. } => self.term.committee.members.iter().any(|member| member.identity == *author),
+            Op::Rekey { .. } | Op::Split(_) => {
+                self.term.committee.members.iter().any(|member| member.identity == *author)
+            }
             Op::Join { mandate, .. } => {
                 mandate.seating().is_some_and(|it| it.joiners().any(|joiner| joiner.identity == *author))
                     && verifier.mandate(*cluster, mandate).is_ok()

@@ -37,6 +37,7 @@ pub(super) struct Membership {
     /// The mandate that gives us a seat, for as long as it applies.
     pub joining: Option<Mandate>,
     pub stocktaking: Option<Stocktaking>,
+    pub updates: u64,
     /// In a row, that ended with something lacking.
     failed_searches: u32,
     /// We hold nothing of this ring any more.
@@ -47,6 +48,7 @@ pub(super) struct Membership {
 
 impl Membership {
     pub fn count(&mut self, held: &Held) {
+        self.updates += held.executed.outcomes.len() as u64;
         let Some(stocktaking) = &mut self.stocktaking else { return };
         for (entry, (_, outcome)) in held.block.batch.entries.iter().zip(&held.executed.outcomes) {
             if let (Op::Save { content, .. }, Outcome::Saved(_)) = (&entry.signed.request.op, outcome) {

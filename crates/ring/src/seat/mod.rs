@@ -12,6 +12,7 @@ mod membership;
 mod obey;
 mod propose;
 mod rejoin;
+mod split;
 mod strays;
 mod view_change;
 mod vote;
@@ -46,6 +47,7 @@ use self::peers::Peers;
 use self::pool::Pool;
 use self::propose::Lead;
 use self::rejoin::Rejoin;
+pub(crate) use self::split::Bequest;
 use self::strays::Strays;
 use self::tally::Tally;
 use self::view_change::Changes;
@@ -79,6 +81,7 @@ pub(crate) struct Seat {
     has_voted: bool,
     membership: Membership,
     evidence: BTreeMap<ServerId, Verified<Evidence>>,
+    bequests: Vec<Bequest>,
 }
 
 /// Agreement within the newest epoch that we know of.
@@ -162,10 +165,12 @@ impl Seat {
             has_voted: false,
             membership: Membership::default(),
             evidence: BTreeMap::new(),
+            bequests: Vec::new(),
         };
         if let Some(snapshot) = snapshot {
             seat.chain.jump_to(snapshot);
         }
+        seat.announce_offshoots(Epoch(0));
         seat
     }
 
@@ -323,7 +328,7 @@ impl Seat {
 
 fn genesis(step: &Step, lineage: &Lineage) -> Executed {
     let founders = lineage.committee_at(Epoch(0)).expect("a lineage starts with its founders");
-    rules(step, founders).genesis(step.context.disk.nodes(founders.ring))
+    rules(step, founders).genesis(step.context.disk.nodes(lineage.ring()))
 }
 
 fn rules(step: &Step, committee: &Arc<Committee>) -> Rules {

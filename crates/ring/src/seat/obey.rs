@@ -4,11 +4,12 @@
 //!   for the handover: see `membership`.
 //! - *Fence.* A member stops voting in this epoch for good, and says so once that is synced. Whatever was
 //!   ever saved is then at or below the highest head that the fenced members have kept.
+//! - *Split.* A member asks the ring for it: see `split`.
 //! - *Recover.* The next epoch builds on the head that the administrators name.
 
 use std::sync::Arc;
 
-use keel_proof::{Command, Epoch, Invalid, Quorum, Succession, Verified};
+use keel_proof::{Command, Epoch, Invalid, Op, Quorum, Succession, Verified};
 use keel_wire::admin::{Activity, Instruction, SeatReport};
 
 use super::Seat;
@@ -27,6 +28,11 @@ impl Seat {
             Command::Seat(seating) if seating.joiners().any(|joiner| joiner.server == self.me) => {
                 if seating.applies_to(&self.term.committee, step.now.time) {
                     self.begin_joining(step, mandate);
+                }
+            }
+            Command::Split(split) if split.ring == self.ring() => {
+                if self.is_member() && split.applies_to(&self.term.committee, step.now.time) {
+                    self.ask_for_epoch(step, Op::Split(Box::new(mandate)));
                 }
             }
             Command::Fence { ring, epoch } if ring == self.ring() => self.fence(step, epoch),
@@ -80,6 +86,7 @@ impl Seat {
             view: self.term.view(),
             activity,
             stocktaking: self.membership.stocktaking,
+            updates: self.membership.updates,
         }
     }
 }

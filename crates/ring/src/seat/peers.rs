@@ -19,6 +19,7 @@ pub(super) struct Peers {
     guests: BTreeMap<ServerId, Instant>,
 }
 
+#[derive(Clone)]
 struct Heard {
     at: Instant,
     latest: Progress,
@@ -42,6 +43,13 @@ impl Peers {
             let run = heard.fit.filter(|(_, last)| now.since(*last) <= SILENCE);
             heard.fit = Some((run.map_or(now, |(first, _)| first), now));
         }
+    }
+
+    /// An offshoot's members are as alive as its parent's, and have counted nothing of it yet.
+    pub fn for_offshoot(&self) -> Self {
+        let mut heard = self.heard.clone();
+        heard.values_mut().for_each(|heard| heard.latest.stocked = None);
+        Self { heard, guests: BTreeMap::new() }
     }
 
     pub fn welcome(&mut self, now: Instant, guest: ServerId) {

@@ -65,6 +65,10 @@ impl Rejoin {
         matches!(self.stage, Stage::Done)
     }
 
+    pub fn skip(&mut self) {
+        self.stage = Stage::Done;
+    }
+
     pub fn answered(&mut self, from: ServerId, nonce: Hash) {
         if let Stage::Asking { answered, .. } = &mut self.stage
             && nonce == self.nonce
@@ -236,7 +240,8 @@ impl Seat {
         let changes = standing.your_view_change.iter();
         let changes = changes.map(|it| (epoch, Claim::ViewChange { view: it.view, lock: it.lock }, &it.seal));
         let quorums = standing.certificate.iter().map(|certificate| &certificate.0).chain(&standing.lock);
-        let in_quorums = quorums.filter_map(|quorum| {
+        // An offshoot begins with a certificate of its parent, whose own seat knows what we signed there.
+        let in_quorums = quorums.filter(|quorum| quorum.head.ring == self.ring()).filter_map(|quorum| {
             let (_, seal) = quorum.votes.iter().find(|(server, _)| *server == self.me)?;
             Some((quorum.head.epoch, Claim::Vote(quorum.phase, quorum.ballot()), seal))
         });

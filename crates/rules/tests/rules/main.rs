@@ -8,3 +8,4 @@ mod receipts;
 mod rekeys;
 mod retention;
 mod ring;
+mod splits;

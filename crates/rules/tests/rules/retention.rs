@@ -115,7 +115,7 @@ fn a_batch_expires_a_bounded_number_of_versions_and_the_next_goes_on() {
     assert_eq!(ring.ledger().old_versions, 1493 - 512);
     (0..2).for_each(|_| ring.beat(1));
     assert_eq!(ring.ledger().old_versions, 0);
-    assert_eq!(ring.tip.state.contents(&Default::default(), 9999).unwrap().0.len(), 7);
+    assert_eq!(ring.tip.state.contents(&ring.tip.head.range, &Default::default(), 9999).unwrap().0.len(), 7);
 }
 
 #[test]
@@ -159,7 +159,10 @@ fn a_project_closes_only_when_it_is_empty_and_for_good() {
     ring.delete("a");
     assert_eq!(ring.run(OWNER, file(""), Op::Close), DONE);
     ring.beat(40 * DAY);
-    assert_eq!(ring.tip.state.contents(&Default::default(), 999), Ok((Vec::new(), None)));
+    assert_eq!(
+        ring.tip.state.contents(&ring.tip.head.range, &Default::default(), 999),
+        Ok((Vec::new(), None))
+    );
     assert_eq!(ring.tip.state.right(project().id, &public(OWNER)), Ok(None));
     assert_eq!(ring.import(Ring::catalog().fact(&Record::Project(project()))), OUTDATED);
     assert_eq!(ring.put("a", 1), Outcome::Refused(Refusal::NoProject));

@@ -20,28 +20,42 @@ pub struct Listing<'a> {
     after: &'a str,
     page: VecDeque<Listed>,
     from: Option<String>,
+    /// For the next page.
+    recency: Recency,
 }
 
 impl<'a> Listing<'a> {
     pub fn new(bucket: Bucket<'a>, prefix: Key, after: &'a str) -> Self {
         let (page, from) = (VecDeque::new(), Some(after.to_owned()));
-        Self { bucket, prefix, delimiter: None, deleted: false, wanted: u32::MAX, after, page, from }
+        Self {
+            recency: bucket.recency,
+            bucket,
+            prefix,
+            delimiter: None,
+            deleted: false,
+            wanted: u32::MAX,
+            after,
+            page,
+            from,
+        }
     }
 
     pub async fn next(&mut self) -> Result<Option<Listed>> {
         while self.page.is_empty() {
             let Some(from) = self.from.take() else { return Ok(None) };
             // One more, since the first may be `after` itself.
-            let (Bucket { user, recency, .. }, limit) = (self.bucket, self.wanted.saturating_add(1));
-            let Page { items, next } = if self.deleted {
-                user.list_with_deleted(&self.prefix, &from, self.delimiter, limit, recency).await?.value
+            let (user, recency, limit) = (self.bucket.user, self.recency, self.wanted.saturating_add(1));
+            let page = if self.deleted {
+                user.list_with_deleted(&self.prefix, &from, self.delimiter, limit, recency).await?
             } else {
-                user.list(&self.prefix, &from, self.delimiter, limit, recency).await?.value
+                user.list(&self.prefix, &from, self.delimiter, limit, recency).await?
             };
+            self.recency = page.next_recency(&self.prefix, self.bucket.recency);
+            let Page { items, next } = page.value;
             let is_above =
                 |(Listed::File { path, .. } | Listed::Folder { path }): &Listed| path.as_str() > self.after;
             self.page = items.into_iter().filter(is_above).collect();
-            (self.from, self.bucket.recency) = (next, Recency::NEVER_BACKWARD);
+            self.from = next;
         }
         self.wanted = self.wanted.saturating_sub(1);
         Ok(self.page.pop_front())

@@ -59,9 +59,13 @@ impl Witness {
         self.lineages[&ring].committee()
     }
 
+    pub fn rings(&self) -> Vec<RingId> {
+        self.lineages.keys().copied().collect()
+    }
+
     /// 2f+1, which differs between epochs if a recovery shrank the ring.
     pub fn quorum_of(&self, head: &Head) -> usize {
-        let lineage = &self.lineages[&head.ring];
+        let lineage = self.lineages.get(&head.ring).unwrap_or(&self.lineages[&head.ring.founded()]);
         lineage.committee_at(head.epoch).unwrap_or(lineage.committee()).quorum()
     }
 
@@ -139,6 +143,7 @@ impl Witness {
         let committee = lineage.committee();
         if self.lineages.get(&committee.ring).is_none_or(|known| known.committee().epoch < committee.epoch) {
             self.lineages.insert(committee.ring, lineage.clone());
+            lineage.offshoots(Epoch(0)).for_each(|new| _ = self.lineages.entry(new.ring()).or_insert(new));
         }
         heads.try_for_each(|head| self.check_final(head, || format!("s{server}")))
     }
@@ -159,7 +164,9 @@ impl Witness {
         let (head, ballot) = (&certificate.head, certificate.ballot());
         self.check_final(head, || format!("u{}", call.user))?;
         // A user may hear of an epoch before any server tells its other parts.
-        let Some(committee) = self.lineages[&head.ring].committee_at(head.epoch) else { return Ok(()) };
+        let Some(committee) = self.lineages.get(&head.ring).and_then(|it| it.committee_at(head.epoch)) else {
+            return Ok(());
+        };
         let statement = committee.statement(Claim::Vote(Phase::Commit, ballot));
         let mut signers = BTreeSet::<&ServerId>::new();
         for (server, seal) in &certificate.votes {

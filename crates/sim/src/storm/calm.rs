@@ -80,10 +80,18 @@ fn read_all(sim: &mut Sim, reads: Vec<Ask>) -> Verdict {
     })
 }
 
-/// One save in each project.
+/// One save in each ring of each project.
 fn probe(sim: &mut Sim, user: usize) -> Vec<CallId> {
-    let save = |project| Ask::Save(Key::new(project, "probe"), sim.dice.bytes(16).into(), Condition::Always);
-    let saves: Vec<_> = sim.projects.clone().into_iter().map(save).collect();
+    let mut keys = Vec::new();
+    for (ring, &project) in
+        sim.rings().into_iter().flat_map(|ring| sim.projects.iter().map(move |it| (ring, it)))
+    {
+        let range = sim.range(ring);
+        let first = if range.start.project == project { range.start.path.as_str() } else { "" };
+        keys.extend(Some(Key::new(project, format!("{first} probe"))).filter(|key| range.contains(key)));
+    }
+    let save = |key| Ask::Save(key, sim.dice.bytes(16).into(), Condition::Always);
+    let saves: Vec<_> = keys.into_iter().map(save).collect();
     saves.into_iter().map(|save| sim.ask(user, save)).collect()
 }
 

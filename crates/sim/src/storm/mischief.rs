@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use keel_adversary::Attack;
-use keel_proof::ServerId;
+use keel_proof::{Key, ServerId};
 use keel_wire::ring::{ToMember, ToRing};
 use keel_wire::{Lane, Message};
 
@@ -16,6 +16,7 @@ use crate::{Backup, Damage, Dice, Node, Sim, Weather, key};
 
 /// The ring makes a server wait twice as long for each new key, so more would outlast the run.
 const LOST_LOGS: u32 = 2;
+const SPLITS: usize = 3;
 
 pub struct Mischief {
     pub done: usize,
@@ -46,6 +47,7 @@ enum Kind {
     Attack,
     Twins,
     Move,
+    Split,
 }
 
 enum Undo {
@@ -68,6 +70,7 @@ impl Mischief {
         let mut kinds = dice.some(45, all.into_iter().chain([Attack, RollBack, Selective]));
         kinds.push(if sim.shape.twins.is_empty() { dice.pick(&[Crash, Partition]) } else { Twins });
         kinds.extend(sim.shape.spares.iter().flat_map(|_| [Move; 2]));
+        kinds.extend(dice.some(30, [Split]).repeat(2));
         let faulty = sim.shape.twins.iter().map(|twin| (*twin, None)).collect();
         let (lost_logs, backups, undos) = Default::default();
         Self { done: 0, kinds, faulty, lost_logs, backups, undos, dice }
@@ -109,6 +112,7 @@ impl Mischief {
             Kind::Attack => self.attack(sim, victim),
             Kind::Twins => self.split_twins(sim),
             Kind::Move => self.move_seats(sim),
+            Kind::Split => self.split(sim),
         };
         self.done += 1;
         let undos: Vec<_> = undos.into_iter().map(|undo| (until + self.dice.millis(0..200), undo)).collect();
@@ -132,7 +136,7 @@ impl Mischief {
     /// Often a leader.
     fn victim(&mut self, sim: &Sim) -> ServerId {
         match self.dice.percent(40) {
-            true => sim.leader(self.dice.pick(&sim.shape.rings()[1..])),
+            true => sim.leader(self.dice.pick(&sim.rings()[1..])),
             false => self.dice.pick(&sim.shape.servers()),
         }
     }
@@ -172,12 +176,30 @@ impl Mischief {
     /// The operator moves the seats at the sites that have a spare. It may fail, or never end.
     fn move_seats(&mut self, sim: &mut Sim) -> Vec<Undo> {
         if !sim.is_operating() || self.dice.percent(10) {
-            let mut leavers = sim.members(self.dice.pick(&sim.shape.rings()));
+            let mut leavers = sim.members(self.dice.pick(&sim.rings()));
             leavers.retain(|server| sim.shape.spares.contains(&sim.directory.servers[server].site));
             sim.tell_of(format_args!("the operator replaces {leavers:?}"));
             sim.operate(async move |operator| {
                 let moves = operator.plan_replacement(&operator.survey().await, &leavers)?;
                 operator.carry_out(&vec![key("administrator", 0)], &moves, |_| {}).await
+            });
+        }
+        Vec::new()
+    }
+
+    /// The operator splits a ring, at its middle or at one of the load's files. It may fail, or be interrupted.
+    fn split(&mut self, sim: &mut Sim) -> Vec<Undo> {
+        if sim.rings().len() < sim.shape.rings().len() + SPLITS
+            && (!sim.is_operating() || self.dice.percent(30))
+        {
+            let ring = self.dice.pick(&sim.rings()[1..]);
+            let file = format!("file{}", self.dice.below(6));
+            let at = Some(Key::new(sim.projects[ring.founded().0 as usize - 1], file))
+                .filter(|_| self.dice.percent(50));
+            sim.tell_of(format_args!("the operator splits ring {ring} at {at:?}"));
+            sim.operate(async move |operator| {
+                let split = operator.plan_split(&operator.survey().await, ring, at)?;
+                operator.split(&vec![key("administrator", 0)], &[split]).await
             });
         }
         Vec::new()

@@ -75,9 +75,9 @@ impl SimulatedDisk {
     pub fn recover(&self, directory: &Directory, verifier: &Verifier) -> (Log<MemoryFiles>, Recovered) {
         let stored = self.contents.lock().checkpoints.clone();
         let snapshots = Checkpoint::verify_all(stored, directory, verifier, |ring| self.nodes(ring));
-        let heads = snapshots.iter().map(|snapshot| &snapshot.certificate.head);
         self.contents.lock().pins = Pins::default();
-        self.contents.lock().heights = heads.map(|head| (head.ring, head.height)).collect();
+        self.contents.lock().heights =
+            snapshots.iter().map(|it| (it.ring(), it.certificate.head.height)).collect();
         let (log, records) = self.open_log();
         (log, Recovered { snapshots, records })
     }
@@ -140,15 +140,30 @@ impl SimulatedDisk {
     }
 
     pub fn checkpoint(&self, snapshot: &Snapshot) {
-        let (contents, head) = (&mut *self.contents.lock(), &snapshot.certificate.head);
-        if contents.heights.get(&head.ring) <= Some(&head.height) {
+        let (ring, head) = (snapshot.ring(), &snapshot.certificate.head);
+        if ring != ring.founded() && !self.contents.lock().heights.contains_key(&ring) {
+            self.copy_borrowed_nodes(snapshot);
+        }
+        let contents = &mut *self.contents.lock();
+        if contents.heights.get(&ring) <= Some(&head.height) {
             for node in snapshot.state.map().unflushed() {
                 node.mark_flushed();
-                contents.nodes.insert((head.ring, node.hash()), node);
+                contents.nodes.insert((ring, node.hash()), node);
             }
             contents.unsynced_nodes.clear();
-            contents.checkpoints.insert(head.ring, Checkpoint::of(snapshot));
-            contents.heights.insert(head.ring, head.height);
+            contents.checkpoints.insert(ring, Checkpoint::of(snapshot));
+            contents.heights.insert(ring, head.height);
+        }
+    }
+
+    /// The store does this a little at a time.
+    fn copy_borrowed_nodes(&self, snapshot: &Snapshot) {
+        let (source, mut wanted) = (snapshot.state.map().pin(), vec![snapshot.state.root()]);
+        while let Some(hash) = wanted.pop() {
+            if let Ok(node) = source.node(&hash) {
+                wanted.extend(node.children());
+                self.contents.lock().nodes.insert((snapshot.ring(), hash), node);
+            }
         }
     }
 

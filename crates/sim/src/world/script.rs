@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use keel_client::core::Recency;
 use keel_machine::Disk;
+use keel_proof::KeyRange;
 use keel_proof::catalog::{Fact, Project, Record};
 use keel_proof::content::ChunkId;
 use keel_proof::{Answer, Command, Directory, Key, Op, Order, Outcome, ProjectId, Right, RingId, ServerId};
@@ -162,6 +163,15 @@ impl Sim {
             .collect()
     }
 
+    /// Those that were founded, the catalog first, and then those that have split off.
+    pub fn rings(&self) -> Vec<RingId> {
+        self.witness.rings()
+    }
+
+    pub fn range(&self, ring: RingId) -> &KeyRange {
+        &self.witness.committee(ring).range
+    }
+
     /// In the newest epoch that any server has entered.
     pub fn members(&self, ring: RingId) -> Vec<ServerId> {
         self.witness.committee(ring).servers().collect()
@@ -184,7 +194,7 @@ impl Sim {
     /// Whether the server has sent a vote in each of its rings since then. Under a lying leader, which may
     /// keep its proposals from f members, it is enough to be fit to.
     pub fn has_voted_since(&self, server: ServerId, time: Duration) -> bool {
-        self.directory.rings.keys().filter(|ring| self.members(**ring).contains(&server)).all(|ring| {
+        self.rings().iter().filter(|ring| self.members(**ring).contains(&server)).all(|ring| {
             let lately = |last: &BTreeMap<_, Duration>| last.get(&(server, *ring)) >= Some(&time);
             lately(&self.witness.last_votes)
                 || lately(&self.witness.last_fit) && self.is_liar(self.leader(*ring))

@@ -47,6 +47,8 @@ enum Stage {
     Stocking(Prepared, Vec<Chunk>),
     Asking,
     Reading(Key, Range<u64>),
+    /// With the pages so far.
+    Listing(ProjectId, Recency, Vec<Listed>),
     Fetching(Box<Download>, Need),
 }
 
@@ -122,14 +124,7 @@ impl User {
                 (Operation::Read { query, span: None, recency }, Stage::Asking)
             }
             Ask::List(project, recency) => {
-                let query = Query::List {
-                    prefix: Key::new(project, ""),
-                    from: String::new(),
-                    delimiter: None,
-                    deleted: false,
-                    limit,
-                };
-                (Operation::Read { query, span: None, recency }, Stage::Asking)
+                return self.list(now, id, project, recency, String::new(), Vec::new());
             }
         };
         self.start(now, id, operation, stage);
@@ -215,6 +210,17 @@ impl User {
                             Walk::range(version.content?, range).expect("the ring checks a content's shape");
                         self.fetch(now, id, Box::new(Download { key, walk, found, bytes: Vec::new() }))
                     }
+                    (Stage::Listing(project, recency, earlier), Found::Page { items, next }, _) => {
+                        let items = [earlier, items.clone()].concat();
+                        let Some(from) = next.clone() else {
+                            return Some(Told::Found(
+                                Certified { value: Found::Page { items, next: None }, ..found },
+                                Blob::default(),
+                            ));
+                        };
+                        self.list(now, id, project, recency, from, items);
+                        None
+                    }
                     (.., bytes) => Some(Told::Found(found, bytes.unwrap_or_default())),
                 }
             }
@@ -227,6 +233,25 @@ impl User {
             }
             (_, done) => unreachable!("{done:?} ends another kind of operation"),
         }
+    }
+
+    fn list(
+        &mut self,
+        now: Now,
+        id: CallId,
+        project: ProjectId,
+        recency: Recency,
+        from: String,
+        earlier: Vec<Listed>,
+    ) {
+        let prefix = Key::new(project, "");
+        let query = Query::List { prefix, from, delimiter: None, deleted: false, limit: PAGE_ITEMS };
+        self.start(
+            now,
+            id,
+            Operation::Read { query, span: None, recency },
+            Stage::Listing(project, recency, earlier),
+        );
     }
 
     fn stock(&mut self, now: Now, id: CallId, signed: Prepared, mut ahead: Vec<Chunk>) {

@@ -62,26 +62,29 @@ impl Server {
     }
 
     pub fn certify(&self, height: u64, state: &State) -> Snapshot {
-        let lineage = self.directory.lineage(RING).unwrap();
-        let committee = lineage.committee();
-        let head = Head {
-            cluster: committee.cluster,
-            ring: RING,
-            range: committee.range.clone(),
-            epoch: Epoch(0),
-            height: Height(height),
-            parent: Hash::default(),
-            time: Time(0),
-            batch: Hash::default(),
-            root: state.root(),
-            handover: None,
-        };
-        let statement = committee.statement(Claim::Vote(Phase::Commit, head.ballot(View(0))));
-        let votes = (0..3).map(ServerId).map(|id| (id, Seal::alone(&voting(id), &statement))).collect();
-        let quorum = Quorum { phase: Phase::Commit, view: View(0), head, votes };
-        let certificate = Verifier::default().certificate(committee, Certificate(Arc::new(quorum))).unwrap();
-        Snapshot { lineage, certificate, state: state.clone() }
+        certify(self.directory.lineage(RING).unwrap(), height, state, None)
     }
+}
+
+pub fn certify(lineage: Lineage, height: u64, state: &State, handover: Option<Hash>) -> Snapshot {
+    let committee = lineage.committee();
+    let head = Head {
+        cluster: committee.cluster,
+        ring: committee.ring,
+        range: committee.range.clone(),
+        epoch: committee.epoch,
+        height: Height(height),
+        parent: Hash::default(),
+        time: Time(0),
+        batch: Hash::default(),
+        root: state.root(),
+        handover,
+    };
+    let statement = committee.statement(Claim::Vote(Phase::Commit, head.ballot(View(0))));
+    let votes = (0..3).map(ServerId).map(|id| (id, Seal::alone(&voting(id), &statement))).collect();
+    let quorum = Quorum { phase: Phase::Commit, view: View(0), head, votes };
+    let certificate = Verifier::default().certificate(committee, Certificate(Arc::new(quorum))).unwrap();
+    Snapshot { lineage, certificate, state: state.clone() }
 }
 
 impl Running {

@@ -2,6 +2,7 @@
 
 mod fixture;
 mod leases;
+mod loans;
 mod reclaim;
 
 use std::fs;

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use keel_machine::{Action, Event, Instant, Part, Write};
 use keel_proof::content::{ChunkId, Content, Need, Walk};
-use keel_proof::{Blob, Committee, ProjectId, ServerId};
+use keel_proof::{Blob, Committee, KeyRange, ProjectId, ServerId};
 use keel_wire::tree::Purpose;
 
 use crate::pulls::{Failure, Pulls};
@@ -85,7 +85,7 @@ impl Refill {
     pub fn poll(&mut self, turn: &mut Turn, committee: &Committee) {
         let mut cost = 0;
         while cost < POLL_BYTES && self.can_go_on() {
-            cost += self.step(turn);
+            cost += self.step(turn, &committee.range);
         }
         let place = turn.place;
         for failure in self.pulls.poll(turn, || place.members(committee)) {
@@ -94,8 +94,11 @@ impl Refill {
     }
 
     /// Takes the next chunk, and gives what that cost.
-    fn step(&mut self, turn: &mut Turn) -> usize {
-        let Some((project, mut walk)) = self.queue.pop_front() else { return 0 };
+    fn step(&mut self, turn: &mut Turn, range: &KeyRange) -> usize {
+        // A half that has not yet shed the other's projects needs none of their content.
+        let Some((project, mut walk)) = self.queue.pop_front().filter(|(of, _)| range.meets(*of)) else {
+            return 0;
+        };
         let (hash, wanted) = match walk.need() {
             None => return 0,
             Some(Need::Index(hash)) => (hash, Wanted { bytes: INDEX_BYTES, parked: Some(Box::new(walk)) }),

@@ -104,7 +104,7 @@ impl Reads {
             return turn.decline(link, tag, Declined::Invalid(head.epoch, why.to_string()));
         }
         if !Query::Right(chunk.project, pass.user).within(&head.range) {
-            return turn.decline(link, tag, Declined::NotHere(Vec::new()));
+            return turn.decline(link, tag, Declined::NotHere(snapshot.lineage.since(Epoch(0)).to_vec()));
         }
         match denial(snapshot, Epoch(0), chunk.project, &pass.user) {
             Ok(None) => self.contents.deliver(turn, chunk, Delivery { link, tag, span, answer: None }),

@@ -48,7 +48,10 @@ fn copy(world: &mut World, damaged: bool) -> Snapshot {
 fn assert_whole(world: &World, copied: &Snapshot) {
     let disk = &world.disks[&MEMBER];
     assert_eq!(disk.checkpoints.lock().unwrap()[&RING].certificate, copied.certificate);
-    let (contents, _) = copied.state.contents(&Bookmark::default(), usize::MAX).unwrap();
+    let (contents, _) = copied
+        .state
+        .contents(&keel_proof::KeyRange::born_in(RING), &Bookmark::default(), usize::MAX)
+        .unwrap();
     assert!(contents.len() > 1000);
     for (project, content) in contents {
         let mut walk = Walk::distinct(content).unwrap();

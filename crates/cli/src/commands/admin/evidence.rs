@@ -44,7 +44,7 @@ pub async fn run(command: &Command, open: impl AsyncFnOnce() -> Result<Console>)
         let place = file.as_ref().map(|file| format!(": {}", file.display())).unwrap_or_default();
         lines.push(Line {
             text: charge(directory, &exhibit.evidence) + &place,
-            json: json!({ "ring": ring.0, "epoch": epoch.0, "culprit": directory.server_name(culprit), "file": file }),
+            json: json!({ "ring": ring.to_string(), "epoch": epoch.0, "culprit": directory.server_name(culprit), "file": file }),
         });
     }
     if lines.is_empty() {

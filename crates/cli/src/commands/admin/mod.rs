@@ -18,6 +18,7 @@ mod keyring;
 mod login;
 mod recover;
 mod seats;
+mod split;
 mod status;
 mod users;
 mod words;
@@ -61,6 +62,7 @@ pub enum Job {
     #[command(visible_alias = "drain")]
     Replace(seats::Replace),
     Rebalance(seats::Rebalance),
+    Split(split::Args),
     /// Tell the catalog of every ring's newest members. The other jobs do this when they finish.
     Announce,
     Recover(recover::Args),
@@ -99,6 +101,7 @@ async fn administer(job: &Job, signing: &Signing, options: &Options) -> Result<(
         Job::Sign(args) => keyring::sign(args, signing),
         Job::Replace(args) => seats::replace(&console().await?, args).await,
         Job::Rebalance(args) => seats::rebalance(&console().await?, args).await,
+        Job::Split(args) => split::run(&console().await?, args).await,
         Job::Announce => seats::announce(&console().await?).await,
         Job::Recover(args) => recover::run(&console().await?, args).await,
         Job::Evidence(command) => evidence::run(command, console).await,

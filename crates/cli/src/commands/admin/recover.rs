@@ -16,13 +16,13 @@ pub struct Args {
     lost: Vec<String>,
     /// Only these rings.
     #[arg(long, value_name = "NUMBERS", value_delimiter = ',')]
-    ring: Vec<u64>,
+    ring: Vec<RingId>,
 }
 
 pub async fn run(console: &Console, args: &Args) -> Result<()> {
     let (operator, directory) = (&console.operator, console.directory());
     let mut planned = operator.plan_recovery(&operator.survey().await, &console.servers(&args.lost)?);
-    planned.retain(|RingId(ring), _| args.ring.is_empty() || args.ring.contains(ring));
+    planned.retain(|ring, _| args.ring.is_empty() || args.ring.contains(ring));
     if planned.is_empty() {
         say!("Every ring asked about has a quorum, so there is nothing to recover.");
         return seats::announce(console).await;

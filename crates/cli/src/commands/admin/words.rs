@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use keel_admin::{Progress, Stage};
+use keel_proof::Split;
 use keel_proof::catalog::Record;
 use keel_proof::{Command, Directory, Member, RingId, Seating, ServerId, Sitter};
 use keel_wire::admin::Space;
@@ -18,6 +19,12 @@ pub fn command(directory: &Directory, command: &Command) -> String {
         Command::Seat(seating) => {
             let to = sitters(directory, seating.to.iter().copied());
             format!("{}, to be [{to}], by {}", change(directory, seating), date(seating.expires))
+        }
+        Command::Split(Split { ring: id, at, .. }) => {
+            let place = at
+                .as_ref()
+                .map_or("its middle".into(), |at| format!("{:?} of project {}", at.path, at.project));
+            format!("split {} at {place}", ring(directory, *id))
         }
         Command::Fence { ring: id, epoch } => {
             format!("{}: stop epoch {epoch} for good", ring(directory, *id))
@@ -91,7 +98,7 @@ pub fn ring(directory: &Directory, id: RingId) -> String {
 }
 
 pub fn home(directory: &Directory, ring: RingId) -> String {
-    match directory.rings.get(&ring) {
+    match directory.rings.get(&ring.founded()) {
         _ if ring == RingId::CATALOG => "the catalog".into(),
         Some(founded) => site_name(directory, founded.members[0].site),
         None => "unknown".into(),

@@ -65,7 +65,7 @@ fn describe_save(directory: &Directory, saved: &Certified<Outcome>) -> Result<St
     };
     let site_of = |server: &ServerId| directory.sites[&directory.servers[server].site].name.as_str();
     let signers: Vec<_> = saved.certificate.votes.iter().map(|(server, _)| site_of(server)).collect();
-    let members = directory.rings[&saved.certificate.head.ring].members.len();
+    let members = directory.rings[&saved.certificate.head.ring.founded()].members.len();
     Ok(format!(
         "{what}.\nSigned by {} of its ring's {members} members: {}.",
         signers.len(),

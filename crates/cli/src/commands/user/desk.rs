@@ -129,8 +129,10 @@ impl Desk {
         let (mut count, mut from, mut recency) = (0, Some(String::new()), self.recency);
         while let Some(start) = from {
             let page = self.user.list(&key, &start, delimiter, PAGE_ITEMS, recency).await;
-            let Page { items, next } = page.with_context(|| prefix.to_string())?.value;
-            (count, from, recency) = (count + items.len(), next, Recency::NEVER_BACKWARD);
+            let page = page.with_context(|| prefix.to_string())?;
+            recency = page.next_recency(&key, self.recency);
+            let Page { items, next } = page.value;
+            (count, from) = (count + items.len(), next);
             take(items)?;
         }
         Ok(count)

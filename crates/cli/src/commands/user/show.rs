@@ -61,7 +61,7 @@ pub fn signers<T>(directory: &Directory, evidence: &Certified<T>) -> Vec<String>
 pub fn certificate<T>(directory: &Directory, evidence: &Certified<T>) -> Value {
     let head = &evidence.certificate.head;
     json!({
-        "ring": head.ring.0,
+        "ring": head.ring.to_string(),
         "epoch": head.epoch.0,
         "height": head.height.0,
         "time": date(head.time),

@@ -73,7 +73,8 @@ fn phase(
     Ok(if claiming {
         Box::new(Claim::new(turn, session.clone(), &prepared.request().key, content, prepared.chunk())?)
     } else {
-        Box::new(Update::new(turn, session.clone(), prepared.clone())?)
+        let ring = turn.knowledge.ring_of(&prepared.request().key)?;
+        Box::new(Update::new(turn, session.clone(), prepared.clone(), ring))
     })
 }
 

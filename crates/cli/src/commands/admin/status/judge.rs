@@ -35,7 +35,7 @@ pub enum Severity {
 
 #[derive(Serialize)]
 pub struct Ring {
-    pub ring: u64,
+    pub ring: String,
     pub home: String,
     pub faults: usize,
     pub epoch: u64,
@@ -77,7 +77,7 @@ pub struct Finding {
     /// Whether it rests on signatures, or on our own trying, and not on a server's word.
     pub verified: bool,
     pub text: String,
-    pub rings: Vec<u64>,
+    pub rings: Vec<String>,
 }
 
 struct Judge<'a> {
@@ -114,7 +114,7 @@ impl Judge<'_> {
         let same = self.findings.iter().position(|finding| finding.text == text);
         let at = same.unwrap_or(self.findings.len());
         self.findings.extend(same.is_none().then(|| Finding { severity, verified, text, rings: Vec::new() }));
-        self.findings[at].rings.extend(ring.map(|RingId(ring)| ring));
+        self.findings[at].rings.extend(ring.map(|ring| ring.to_string()));
     }
 
     fn server(&mut self, server: &Server) -> Machine {
@@ -176,7 +176,7 @@ impl Judge<'_> {
             committee.servers().filter(current).filter(sound).count() as isize - committee.quorum() as isize;
         let certificate = ring.certificate().filter(|_| ring.has_certified());
         Ring {
-            ring: committee.ring.0,
+            ring: committee.ring.to_string(),
             home: words::home(directory, committee.ring),
             faults: committee.faults(),
             epoch: committee.epoch.0,
@@ -221,7 +221,7 @@ impl Judge<'_> {
     fn history(&mut self, surveyed: &RingSurvey) {
         let (directory, committee) = (self.operator.directory(), surveyed.committee());
         let ring = committee.ring;
-        if committee.members.len() < directory.rings[&ring].members.len() {
+        if committee.members.len() < directory.rings[&ring.founded()].members.len() {
             let text =
                 "a recovery left it with fewer members than it should have; run `keel admin rebalance`";
             self.find(Severity::Degraded, true, Some(ring), text.into());

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use super::judge::{Finding, Machine, Ring, Severity, Status};
 use crate::commands::admin::words;
+use keel_proof::RingId;
 
 /// Of more rings than this, only those with the least to spare are shown.
 const RINGS: usize = 20;
@@ -31,7 +32,7 @@ fn more(count: usize, shown: usize) -> Option<String> {
 }
 
 fn finding(Finding { severity, verified, text, rings }: &Finding) -> String {
-    let numbers = rings.iter().take(RINGS_A_FINDING).map(u64::to_string);
+    let numbers = rings.iter().take(RINGS_A_FINDING).cloned();
     let numbers =
         Vec::from_iter(numbers.chain((rings.len() > RINGS_A_FINDING).then(|| "...".into()))).join(", ");
     let place = match rings.len() {
@@ -47,7 +48,7 @@ fn rings(all: &[Ring]) -> String {
     let mut shown: Vec<_> = all.iter().collect();
     shown.sort_by_key(|ring| ring.claimed.spare - ring.faults as isize);
     shown.truncate(RINGS);
-    shown.sort_by_key(|ring| ring.ring);
+    shown.sort_by_key(|ring| ring.ring.parse().map(|id: RingId| (id.founded(), id)).ok());
     let row = |ring: &Ring| {
         let spare = match ring.claimed.spare {
             ..0 => "no quorum".into(),

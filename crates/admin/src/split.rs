@@ -1,0 +1,119 @@
+//! Splitting rings, and finding those that are too big or too busy.
+
+use std::time::Duration;
+
+use keel_proof::{Command, Key, Mandate, RingId, ServerId, Split};
+use keel_wire::admin::Instruction;
+
+use crate::{Authority, Error, Line, Operator, RingSurvey, Survey};
+
+const POLL: Duration = Duration::from_millis(500);
+/// A split takes one block. It is refused while a ring still sheds the other half of its last one.
+const PATIENCE: Duration = Duration::from_secs(30);
+/// Time for administrators on other machines to sign.
+const ORDER_LIFETIME: Duration = Duration::from_secs(24 * 3600);
+/// Over how long a ring's rate is measured.
+const WATCH: Duration = Duration::from_secs(5);
+
+/// Beyond either of these, a ring is to split.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Limits {
+    pub bytes: Option<u64>,
+    pub updates_a_second: Option<u64>,
+}
+
+#[derive(Clone, Debug)]
+pub struct Halves {
+    pub lower: RingId,
+    pub upper: RingId,
+    /// The upper half's first key.
+    pub at: Key,
+}
+
+impl<L: Line> Operator<L> {
+    /// With no key, the ring is to split at the middle of its files.
+    pub fn plan_split(&self, survey: &Survey, ring: RingId, at: Option<Key>) -> Result<Split, Error> {
+        let refuse = |why| Err(Error::Unsplittable { ring, why });
+        let Some(surveyed) = survey.rings.get(&ring) else { return refuse("there is no such ring") };
+        let committee = surveyed.committee();
+        if ring == RingId::CATALOG {
+            refuse("it is the catalog")
+        } else if at.as_ref().is_some_and(|at| committee.halves(at, committee.first_view).is_none()) {
+            refuse("one half would have no keys")
+        } else if survey.rings.contains_key(&ring.offshoot(&committee.range)) {
+            refuse("the new ring's number is taken")
+        } else if !surveyed.has_quorum(&[]) {
+            Err(Error::NoQuorum(ring))
+        } else {
+            Ok(Split { ring, range: committee.range.clone(), at, expires: self.line.now() + ORDER_LIFETIME })
+        }
+    }
+
+    /// A split of each ring that is over a limit, by the median of its members' word.
+    pub async fn plan_growth(&self, limits: Limits) -> Result<Vec<Split>, Error> {
+        let (before, began) = (self.survey().await, self.line.now());
+        if limits.updates_a_second.is_some() {
+            self.line.pause(WATCH).await;
+        }
+        let (survey, millis) = (self.survey().await, self.line.now().since(began).as_millis() as u64);
+        let is_over = |(id, ring): &(&RingId, &RingSurvey)| {
+            let updates = before.rings.get(id).map_or(0, |before| ring.updates_since(before));
+            let busy = limits
+                .updates_a_second
+                .is_some_and(|most| updates.saturating_mul(1000) / millis.max(1) > most);
+            **id != RingId::CATALOG && (busy || limits.bytes.is_some_and(|most| ring.bytes() > most))
+        };
+        survey.rings.iter().filter(is_over).map(|(id, _)| self.plan_split(&survey, *id, None)).collect()
+    }
+
+    /// Splits each ring in turn. One that will not split does not stop the others.
+    pub async fn split(
+        &self,
+        authority: &dyn Authority,
+        splits: &[Split],
+    ) -> Result<Vec<Result<Halves, Error>>, Error> {
+        let mandates = self.mandates(authority, splits.iter().cloned().map(Command::Split))?;
+        let mut results = Vec::new();
+        for (split, mandate) in splits.iter().zip(mandates) {
+            results.push(self.see_split_through(split, mandate).await);
+        }
+        Ok(results)
+    }
+
+    /// Ends when both halves have certified a head, and the catalog knows them.
+    async fn see_split_through(&self, split: &Split, mandate: Mandate) -> Result<Halves, Error> {
+        let (lower, upper, began) = (split.ring, split.ring.offshoot(&split.range), self.line.now());
+        while self.line.now().since(began) < PATIENCE {
+            let survey = self.survey().await;
+            match (survey.rings.get(&lower), survey.rings.get(&upper)) {
+                (Some(parent), Some(offshoot)) if parent.has_certified() && offshoot.has_certified() => {
+                    self.announce(parent).await?;
+                    return Ok(Halves { lower, upper, at: offshoot.committee().range.start.clone() });
+                }
+                (Some(parent), None) => {
+                    let (members, successions) =
+                        (Vec::from_iter(parent.committee().servers()), parent.successions());
+                    let instruction =
+                        Instruction { ring: lower, mandate: mandate.clone(), successions, prepared: None };
+                    self.instruct(&members, &instruction).await?;
+                }
+                _ => {}
+            }
+            self.line.pause(POLL).await;
+        }
+        let what =
+            "it to split; it needs a quorum, two files, and to have shed the other half of its last split";
+        Err(Error::Stuck { ring: lower, what: what.into() })
+    }
+}
+
+impl RingSurvey {
+    fn updates_since(&self, before: &Self) -> u64 {
+        let grown = |server: ServerId| {
+            self.seats.get(&server)?.updates.checked_sub(before.seats.get(&server)?.updates)
+        };
+        let mut counts: Vec<_> = self.committee().servers().filter_map(grown).collect();
+        counts.sort_unstable();
+        counts.get(counts.len() / 2).copied().unwrap_or(0)
+    }
+}

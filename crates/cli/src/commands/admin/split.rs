@@ -1,0 +1,75 @@
+//! `keel admin split`.
+
+use anyhow::Result;
+use bytesize::ByteSize;
+use keel_admin::{Halves, Limits};
+use keel_client::Recency;
+use keel_proof::{Key, RingId, Split};
+
+use super::console::Console;
+use super::words;
+use crate::commands::user::exit::usage;
+
+/// Split a ring's keys between it and a new ring of the same members. `rebalance` can then move either.
+#[derive(clap::Args)]
+#[command(group(clap::ArgGroup::new("which").required(true).multiple(true)))]
+pub struct Args {
+    /// Split this ring at the middle of its files.
+    #[arg(group = "which", conflicts_with_all = ["at", "larger_than", "busier_than"])]
+    ring: Option<RingId>,
+    /// Split the ring that holds this name, so that the new ring begins with it.
+    #[arg(long, group = "which", value_name = "PROJECT/PATH", conflicts_with_all = ["larger_than", "busier_than"])]
+    at: Option<String>,
+    /// Split every ring whose versions take more than this, such as 2TB.
+    #[arg(long, group = "which", value_name = "SIZE")]
+    larger_than: Option<ByteSize>,
+    /// Split every ring that takes more updates a second than this, over the next five seconds.
+    #[arg(long, group = "which", value_name = "RATE")]
+    busier_than: Option<u64>,
+}
+
+pub async fn run(console: &Console, args: &Args) -> Result<()> {
+    let splits = plan(console, args).await?;
+    if splits.is_empty() {
+        println!("No ring has to split.");
+        return Ok(());
+    }
+    let rings = Vec::from_iter(splits.iter().map(|split| words::ring(console.directory(), split.ring)));
+    console.confirm(&format!("Split {}? No data moves, and a split cannot be undone.", rings.join(", ")))?;
+    let mut failure = None;
+    for result in console.operator.split(&console.keyring, &splits).await? {
+        match result {
+            Ok(Halves { lower, upper, at }) => {
+                println!("Ring {lower} has split: ring {upper} begins at {}.", name(console, &at).await);
+            }
+            Err(error) => failure.replace(error).into_iter().for_each(|earlier| eprintln!("keel: {earlier}")),
+        }
+    }
+    failure.map_or(Ok(()), |error| Err(error.into()))
+}
+
+async fn plan(console: &Console, args: &Args) -> Result<Vec<Split>> {
+    let operator = &console.operator;
+    if let Some(ring) = args.ring {
+        return Ok(vec![operator.plan_split(&operator.survey().await, ring, None)?]);
+    }
+    let Some(at) = &args.at else {
+        let limits =
+            Limits { bytes: args.larger_than.map(|size| size.0), updates_a_second: args.busier_than };
+        return Ok(operator.plan_growth(limits).await?);
+    };
+    let (project, path) = at.split_once('/').unwrap_or((at, ""));
+    let key = Key::new(console.desk.user.client().project(project).await?.id, path);
+    let survey = operator.survey().await;
+    let Some((ring, _)) = survey.rings.iter().find(|(_, ring)| ring.committee().range.contains(&key)) else {
+        return usage(format!("no member of the ring that holds {at} answers; see `keel status`"));
+    };
+    Ok(vec![operator.plan_split(&survey, *ring, Some(key))?])
+}
+
+async fn name(console: &Console, key: &Key) -> String {
+    let projects = console.desk.user.client().projects(Recency::NEVER_BACKWARD).await.unwrap_or_default();
+    let project = projects.into_iter().find(|project| project.id == key.project);
+    let project = project.map_or_else(|| key.project.to_string(), |project| project.name);
+    format!("{project}/{}", key.path.escape_debug())
+}

@@ -1,0 +1,60 @@
+//! A project that outgrows its ring, against real servers under writes.
+
+use keel_client::{Pick, Recency};
+use keel_proof::{Key, Right, SecretKey};
+
+use crate::harness::{Cluster, eventually, fails, succeeds};
+use crate::writers::Writers;
+
+#[test]
+fn a_project_splits_under_writes_and_stays_one_project() {
+    let mut cluster = Cluster::start();
+    let source = cluster.folder().join("source");
+    std::fs::write(&source, "text").unwrap();
+    for path in ["dir/a", "dir/z", "zebra"] {
+        succeeds(cluster.keel(&["cp"]).arg(&source).arg(format!("keel://demo/{path}")));
+    }
+    let mut writers = Writers::start(&cluster);
+    writers.carry_on();
+    let names = |cluster: &Cluster| {
+        let listing = succeeds(&mut cluster.keel(&["ls", "keel://demo/"]));
+        Vec::from_iter(listing.lines().filter_map(|line| Some(line.split_whitespace().last()?.to_owned())))
+    };
+    let before = names(&cluster);
+
+    assert!(succeeds(&mut cluster.keel(&["admin", "split", "--larger-than", "1TB"])).contains("No ring"));
+    fails(&mut cluster.keel(&["admin", "split", "0", "--yes"]), 1, "it is the catalog");
+    let said = succeeds(&mut cluster.keel(&["admin", "split", "--at", "demo/dir/m", "--yes"]));
+    assert!(said.contains("begins at demo/dir/m"), "{said}");
+    writers.carry_on();
+    let said = succeeds(&mut cluster.keel(&["admin", "split", "--busier-than", "0", "--yes"]));
+    assert!(said.contains("begins at demo/file-"), "{said}");
+    writers.carry_on();
+    assert_eq!(names(&cluster), before);
+
+    cluster.crash_and_resume();
+    writers.carry_on();
+    assert!(succeeds(&mut cluster.keel(&["admin", "replace", "hamburg", "--yes"])).contains("Done"));
+    cluster.kill(&["hamburg-primary"]);
+    writers.audit();
+    assert_eq!(names(&cluster), before);
+    rights_and_the_ledger_span_every_ring(&cluster);
+}
+
+fn rights_and_the_ledger_span_every_ring(cluster: &Cluster) {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+    let owner = runtime.block_on(async { cluster.profile().connect().unwrap() });
+    let guest = owner.client().user(SecretKey::from_seed([7; 32]));
+    let project = runtime.block_on(owner.client().project("demo")).unwrap().id;
+    for right in [Some(Right::Read), None] {
+        runtime.block_on(owner.share(project, vec![(guest.key(), right)])).unwrap().saved().unwrap();
+        for key in ["dir/a", "dir/z", "zebra"].map(|path| Key::new(project, path)) {
+            let read = runtime.block_on(guest.stat(&key, Pick::Latest, Recency::Fresh));
+            assert_eq!(read.is_ok(), right.is_some(), "{key:?}");
+        }
+    }
+    let listed = succeeds(&mut cluster.keel(&["ls", "-r", "keel://demo/"])).lines().count() as u64;
+    eventually("each ring counts its own files", || {
+        runtime.block_on(owner.ledger(project, Recency::Fresh)).unwrap().files == listed
+    });
+}

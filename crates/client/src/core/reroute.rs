@@ -1,0 +1,43 @@
+//! An errand runs in one ring. When a split takes its key to another, the operation begins again there.
+//!
+//! An update is the same signed request, and the offshoot carries on its parent's outcomes, so it applies once.
+//! ⚠ A fresh read gets a new nonce, and asks the offshoot's members. The new errand has a tag of its own, since
+//! a late reply from the old ring would pass for a lie.
+
+use keel_machine::Now;
+use keel_proof::{Invalid, Key, Query, RingId};
+
+use super::{Core, Knowledge, Operation, Output, Pending};
+use crate::Error;
+
+impl Operation {
+    pub(super) fn ring(&self, knowledge: &Knowledge) -> Result<RingId, Error> {
+        match self {
+            Self::Update(prepared) => knowledge.ring_of(&prepared.request().key),
+            Self::Read { query, .. } => knowledge.ring_of(&key_of(query)?),
+            Self::Recall { key, .. }
+            | Self::Stock { key, .. }
+            | Self::Claim { key, .. }
+            | Self::Fetch { key, .. } => knowledge.ring_of(key),
+        }
+    }
+}
+
+pub(super) fn key_of(query: &Query) -> Result<Key, Error> {
+    query.key().ok_or(Error::Invalid(Invalid::Malformed("an outcome is recalled, not read")))
+}
+
+impl Core {
+    pub(super) fn reroute(&mut self, now: Now, out: &mut Vec<Output>) {
+        if !std::mem::take(&mut self.knowledge.redrawn) {
+            return;
+        }
+        let moved = |it: &Pending| it.call.operation.ring(&self.knowledge).is_ok_and(|ring| ring != it.ring);
+        let tags = Vec::from_iter(self.pending.iter().filter(|(_, it)| moved(it)).map(|(tag, _)| *tag));
+        for call in Vec::from_iter(tags.into_iter().filter_map(|tag| self.end(tag))) {
+            self.last_tag.0 += 1;
+            self.rerouted.insert(call.tag, self.last_tag);
+            self.begin(now, self.last_tag, call, out);
+        }
+    }
+}

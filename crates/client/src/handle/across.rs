@@ -1,0 +1,46 @@
+//! What concerns every ring of a project that has split, or every ring there is.
+//!
+//! The rings are found one by one: each certified head says where its range ends, and so where the next begins.
+//! A ring that splits after it has answered hands what it did on to both halves.
+
+use keel_proof::{Key, KeyRange, Op, Outcome, ProjectId, Refusal};
+
+use super::User;
+use crate::{Certified, Error, Recency};
+
+impl<T> Certified<T> {
+    /// The project's first key in the next ring, if it goes on there.
+    pub(super) fn next_part(&self, project: ProjectId) -> Option<Key> {
+        Some(self.certificate.head.range.end.clone()).filter(|end| end.project == project)
+    }
+}
+
+impl Certified<super::Page> {
+    /// How to read the next page of a listing that was `asked` so. Only within one ring does the floor that this
+    /// page raised make any age do.
+    pub fn next_recency(&self, prefix: &Key, asked: Recency) -> Recency {
+        let next = self.next.as_ref().map(|next| Key::new(prefix.project, next));
+        let range = &self.certificate.head.range;
+        if next.is_none_or(|next| range.contains(&next)) { Recency::NEVER_BACKWARD } else { asked }
+    }
+}
+
+impl User {
+    /// Submits an operation to each of a project's rings. The outcome is the last one's, or the first that failed.
+    pub async fn submit_to_project(&self, project: ProjectId, op: Op) -> Result<Certified<Outcome>, Error> {
+        self.submit_across(&KeyRange::of(project), op).await
+    }
+
+    /// As [`Self::submit_to_project`], for the rings of any range of keys.
+    pub async fn submit_across(&self, range: &KeyRange, op: Op) -> Result<Certified<Outcome>, Error> {
+        let mut key = range.start.clone();
+        loop {
+            let outcome = self.submit(&self.prepare(key, op.clone())?).await?;
+            key = outcome.certificate.head.range.end.clone();
+            let closed_before = op == Op::Close && outcome.value == Outcome::Refused(Refusal::NoProject);
+            if !range.contains(&key) || !(matches!(outcome.value, Outcome::Saved(_)) || closed_before) {
+                return Ok(outcome);
+            }
+        }
+    }
+}

@@ -1,0 +1,142 @@
+//! What a split needs of the state: a place to cut, a state for each half, and the dropping of the other half.
+//!
+//! Both halves begin with the whole state, so a split takes no longer for a large ring. No answer depends on
+//! what lies outside the range, and each half sheds that at its leisure.
+
+use std::sync::Arc;
+
+use super::schema::{self, Note, Part, RING, section};
+use super::{Changes, State};
+use crate::map::{MissingNode, NodeSource};
+use crate::{Key, KeyRange, ProjectId, Version, encode};
+
+/// The middle is sought among this many projects at most.
+const WEIGHED_PROJECTS: usize = 4096;
+/// Where a project's files are sampled, to guess how many there are.
+const SAMPLES: [u16; 4] = [0x2000, 0x6000, 0xa000, 0xe000];
+
+/// The entries of one section that lie outside a range, or the first of them.
+struct Surplus {
+    section: Vec<u8>,
+    keys: Vec<Vec<u8>>,
+    /// The project, if this is the last of the section and the ring has no part in it.
+    spent: Option<ProjectId>,
+}
+
+impl State {
+    /// The same state for an offshoot, whose nodes go to `nodes`.
+    pub fn branch(&self, nodes: Arc<dyn NodeSource>) -> Self {
+        Self(self.0.branch(nodes))
+    }
+
+    /// The bounds of what lies within the range, among the keys of one of a project's sections.
+    pub(super) fn bounds(range: &KeyRange, project: ProjectId, section: &[u8]) -> [Option<Vec<u8>>; 2] {
+        [&range.start, &range.end]
+            .map(|bound| schema::place_of(&bound.path, section).filter(|_| bound.project == project))
+    }
+
+    /// What lies outside the range, as far as `steps` go.
+    fn surplus(&self, range: &KeyRange, mut steps: usize) -> Result<Vec<Surplus>, MissingNode> {
+        let (mut reader, mut found) = (self.0.reader(), Vec::new());
+        let mut from = section(ProjectId(0), Part::Rights).to_vec();
+        while let Some((name, mut cursor)) = reader.section_from(&from)?.filter(|_| steps > 0)
+            && let Some(project) = schema::project_of(&name)
+        {
+            let past_the_enclosed = section(range.end.project, Part::Rights).to_vec();
+            from = if range.encloses(project) { past_the_enclosed } else { [&name[..], &[0]].concat() };
+            let foreign = !range.meets(project);
+            let [start, end] =
+                if foreign { [None, Some(Vec::new())] } else { Self::bounds(range, project, &name) };
+            let below = start.map(|start| (Vec::new(), Some(start)));
+            let mut keys = Vec::new();
+            for (first, past) in below.into_iter().chain(end.map(|end| (end, None))) {
+                let mut item = cursor.seek(&mut reader, &first)?;
+                while let Some(entry) =
+                    item.filter(|it| steps > 0 && past.as_deref().is_none_or(|past| it.key() < past))
+                {
+                    keys.push(entry.key().to_vec());
+                    steps -= 1;
+                    item = cursor.next(&mut reader)?;
+                }
+            }
+            if foreign || !keys.is_empty() {
+                found.push(Surplus { section: name, keys, spent: (foreign && steps > 0).then_some(project) });
+                steps = steps.saturating_sub(1);
+            }
+        }
+        Ok(found)
+    }
+}
+
+impl Changes {
+    /// Drops about `steps` of the entries that lie outside the range. If there are none, the root does not change.
+    pub fn shed(&mut self, range: &KeyRange, steps: usize) -> Result<(), MissingNode> {
+        for Surplus { section, keys, spent } in self.base.surplus(range, steps)? {
+            if let Some(project) = spent {
+                self.map.remove_section(&section)?;
+                self.map.remove(RING, &encode(&Note::Owners(project)))?;
+            } else {
+                keys.iter().try_for_each(|key| self.shed_entry(range, &section, key))?;
+            }
+        }
+        Ok(())
+    }
+
+    /// A project that we keep a part of has a ledger, which goes on to count that part alone.
+    fn shed_entry(&mut self, range: &KeyRange, name: &[u8], key: &[u8]) -> Result<(), MissingNode> {
+        if let Some(project) = schema::versions_of(name).filter(|project| range.meets(*project))
+            && let Some(version) = self.map.get::<Version>(name, key)?
+        {
+            let mut ledger = self.ledger(project)?;
+            if name == section(project, Part::Files) {
+                ledger.remove_latest(&String::from_utf8_lossy(key), &version);
+            } else {
+                ledger.remove_old(&version);
+            }
+            self.set_ledger(project, &ledger)?;
+        }
+        self.map.remove(name, key)
+    }
+
+    /// A key with about half of earlier batches' files below it, between two projects if that will do.
+    /// `None` with no files, or while there is something left to shed.
+    pub fn middle(&self, range: &KeyRange) -> Result<Option<Key>, MissingNode> {
+        if !self.base.surplus(range, 1)?.is_empty() {
+            return Ok(None);
+        }
+        let weights = self.weigh_projects()?;
+        let total: u128 = weights.iter().map(|(_, files)| files).sum();
+        let mut left = total / 2;
+        for (project, files) in weights {
+            if left >= files {
+                left -= files;
+            } else if left <= total / 8 && Key::new(project, "") > range.start {
+                return Ok(Some(Key::new(project, "")));
+            } else {
+                let mut reader = self.base.0.reader();
+                let mut cursor = reader.section(&section(project, Part::Files))?;
+                let (_, file) = cursor.sample(&mut reader, ((left << 16) / files) as u16)?;
+                return file.map(|file| Ok(Key::new(project, file.text()?))).transpose();
+            }
+        }
+        Ok(None)
+    }
+
+    /// In proportion to their files, roughly.
+    fn weigh_projects(&self) -> Result<Vec<(ProjectId, u128)>, MissingNode> {
+        let (mut reader, mut weights) = (self.base.0.reader(), Vec::new());
+        let mut from = Some(ProjectId(0));
+        while let Some(least) = from.filter(|_| weights.len() < WEIGHED_PROJECTS)
+            && let Some((name, _)) = reader.section_from(&section(least, Part::Rights))?
+            && let Some(project) = schema::project_of(&name)
+        {
+            let (mut files, mut weight) = (reader.section(&section(project, Part::Files))?, 0);
+            for share in SAMPLES {
+                weight += u128::from(files.sample(&mut reader, share)?.0);
+            }
+            weights.push((project, weight));
+            from = project.0.checked_add(1).map(ProjectId);
+        }
+        Ok(weights)
+    }
+}

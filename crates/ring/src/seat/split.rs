@@ -1,0 +1,90 @@
+//! A split, as one seat sees it. The rules decide it; here the offshoot's seat gets its start.
+//!
+//! - S1. A member of an offshoot's first epoch opens a seat in it as soon as it learns of the split.
+//! - S2. That seat gets the state at the split when the parent's seat executes it. A member that jumps
+//!   over the split copies the offshoot's state from the others, like any member that is behind.
+//! - S3. It calls no roll if the parent's seat had called its own before it learnt of the split. We can
+//!   have voted in the offshoot only after the split, and that roll would have shown it.
+
+use keel_machine::Snapshot;
+use keel_proof::{Epoch, Lineage, Succession};
+use keel_wire::reply::{Declined, Reply};
+
+use super::Seat;
+use super::chain::Held;
+use super::waiters::Waiter;
+use crate::step::Step;
+
+/// What a seat leaves for the seat of an offshoot.
+pub(crate) enum Bequest {
+    /// `in_touch` is for rule S3.
+    Lineage {
+        lineage: Lineage,
+        in_touch: bool,
+    },
+    State(Snapshot),
+}
+
+impl Seat {
+    pub fn take_bequests(&mut self) -> Vec<Bequest> {
+        std::mem::take(&mut self.bequests)
+    }
+
+    /// Rule S1, for the splits that ended this epoch or later ones.
+    pub(super) fn announce_offshoots(&mut self, since: Epoch) {
+        let in_touch = self.rejoin.is_done() && self.sat_in(since);
+        let ours = self.lineage.offshoots(since).filter(|it| it.committee().member(self.me).is_ok());
+        self.bequests.extend(ours.map(|lineage| Bequest::Lineage { lineage, in_touch }));
+    }
+
+    fn sat_in(&self, epoch: Epoch) -> bool {
+        self.lineage.committee_at(epoch).is_some_and(|committee| committee.member(self.me).is_ok())
+    }
+
+    /// Rule S2, for a block that has just become final.
+    pub(super) fn bequeath(&mut self, step: &Step, Held { executed, .. }: &Held) {
+        let snapshot = Snapshot::of_offshoot(step.context, &self.lineage, &executed.head, &executed.state);
+        self.bequests.extend(snapshot.map(Bequest::State));
+    }
+
+    /// Begins an offshoot's first epoch, in a seat that was just opened.
+    pub fn begin_offshoot(&mut self, step: &mut Step, parent: &Self, in_touch: bool) {
+        self.log_lineage(step);
+        (self.peers, self.bench) = (parent.peers.for_offshoot(), parent.bench.clone());
+        self.membership.stopping = parent.membership.stopping;
+        if in_touch {
+            step.rare(self.ring(), "split off");
+            self.rejoin.skip();
+
+            self.begin_view(step, self.term.start, true);
+        }
+        if let Some(Succession::Handover { certificate, .. }) = self.lineage.since(Epoch(0)).last() {
+            self.learn_unverified(step, certificate.0.clone()).expect("a lineage is verified");
+        }
+    }
+
+    /// Takes the state at the split, unless we have it or a later one, or want none.
+    pub fn inherit(&mut self, step: &mut Step, snapshot: &Snapshot) -> bool {
+        let wanted = self.wants_a_seat() && self.chain.height() < snapshot.certificate.head.height;
+        if wanted {
+            self.jump_to(step, snapshot);
+        }
+        wanted
+    }
+
+    /// Shows the way to those who wait for keys that are no longer ours.
+    pub(super) fn send_on_the_disowned(&mut self, step: &mut Step) {
+        for request in self.pool.keys() {
+            let key = self.pool.get(&request).map(|pending| &pending.update.entry.signed.request.key);
+            if key.is_some_and(|key| !self.term.committee.range.contains(key)) {
+                self.pool.remove(&request);
+                self.waiters.take(&request).iter().for_each(|waiter| self.send_on(step, waiter));
+            }
+        }
+    }
+
+    pub(super) fn send_on(&self, step: &mut Step, Waiter { link, asker, .. }: &Waiter) {
+        let successions = self.lineage.since(asker.epoch).to_vec();
+        step.reply(*link, asker.tag, Reply::Declined(Declined::NotHere(successions)));
+    }
+}

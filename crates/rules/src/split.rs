@@ -1,0 +1,42 @@
+//! A ring gives its upper keys to an offshoot of the same members, under the administrators' mandate.
+//!
+//! The split is a handover with two successors, and changes nothing in the state. So both halves carry on
+//! the ring's height, outcomes and rights.
+
+use keel_proof::limits::{HIDDEN, PATH_BYTES};
+use keel_proof::map::MissingNode;
+use keel_proof::{Command, Key, KeyRange, Mandate, Refusal, Request, RingId};
+
+use crate::execution::{Execution, Step, require};
+
+/// How many entries of the other half are dropped each second: a few milliseconds' work.
+const SHED_STEPS: usize = 2048;
+
+impl Execution {
+    pub(crate) fn split(&mut self, request: &Request, mandate: &Mandate) -> Step {
+        let current = &*self.rules.committee;
+        // Members check what execution cannot: that these administrators have not been replaced.
+        require(current.members.iter().any(|member| member.identity == request.author), Refusal::Denied)?;
+        let command = self.rules.verifier.mandate(current.cluster, mandate).map_err(|_| Refusal::Denied)?;
+        let Command::Split(split) = command.into_inner() else { return Err(Refusal::Invalid.into()) };
+        require(current.ring != RingId::CATALOG, Refusal::Invalid)?;
+        require(split.applies_to(current, self.time), Refusal::Outdated)?;
+        let at = match &split.at {
+            Some(at) => at.clone(),
+            None => self.state.middle(&current.range)?.ok_or(Refusal::Outdated)?,
+        };
+        require(at.path.len() <= PATH_BYTES, Refusal::Invalid)?;
+        // Tools count on one order among a project's hidden files.
+        let at = if at.path.starts_with(HIDDEN) { Key::new(at.project, HIDDEN) } else { at };
+        self.successors.extend(current.halves(&at, self.view).ok_or(Refusal::Invalid)?);
+        Ok(())
+    }
+
+    pub(crate) fn shed(&mut self) -> Result<(), MissingNode> {
+        let committee = &self.rules.committee;
+        if committee.range == KeyRange::born_in(committee.ring.founded()) {
+            return Ok(());
+        }
+        self.state.shed(&committee.range, SHED_STEPS)
+    }
+}

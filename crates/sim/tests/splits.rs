@@ -1,0 +1,302 @@
+//! Splitting a ring in the middle of a project, and what clients, secondaries and operators make of it.
+
+use std::time::Duration;
+
+use keel_admin::{Error as JobError, Halves, Limits};
+use keel_adversary::Attack;
+use keel_client::core::Recency;
+use keel_proof::{Condition, Found, Key, Listed, Outcome, RingId, ServerId, SiteId, VersionNumber};
+use keel_sim::{Ask, CallId, Detail, Job, Node, Shape, Sim, Told, key};
+use keel_wire::Message;
+use keel_wire::ring::{ToMember, ToRing};
+
+const RING: RingId = RingId(1);
+const JOB: Duration = Duration::from_secs(90);
+const FILES: [&str; 4] = ["a", "f", "m", "t"];
+const SIZES: [usize; 5] = [100, 100, 200_000, 100, 100];
+
+fn secs(seconds: u64) -> Duration {
+    Duration::from_secs(seconds)
+}
+
+/// With a version of each file, and a spare at each of these sites.
+fn cluster(faults: usize, spares: impl IntoIterator<Item = u16>) -> Sim {
+    let shape = Shape { spares: spares.into_iter().map(SiteId).collect(), ..Shape::tolerating(faults) };
+    let mut sim = Sim::new(1, shape, Detail::Faults);
+    FILES.iter().zip(SIZES).for_each(|(path, size)| _ = save(&mut sim, 1, path, size));
+    sim
+}
+
+fn begin_save(sim: &mut Sim, user: usize, path: &str, size: usize) -> CallId {
+    let bytes = sim.dice.bytes(size).into();
+    sim.ask(user, Ask::Save(sim.file(path), bytes, Condition::Always))
+}
+
+#[track_caller]
+fn saved(sim: &mut Sim, call: CallId) -> VersionNumber {
+    let call = sim.wait(call);
+    let Some(Outcome::Saved(number)) = call.outcome() else { panic!("{:?}", call.ended) };
+    number
+}
+
+#[track_caller]
+fn save(sim: &mut Sim, user: usize, path: &str, size: usize) -> VersionNumber {
+    let call = begin_save(sim, user, path, size);
+    saved(sim, call)
+}
+
+/// The latest version, and the ring and server that showed it.
+fn read(
+    sim: &mut Sim,
+    user: usize,
+    path: &str,
+    recency: Recency,
+) -> Option<(VersionNumber, RingId, ServerId)> {
+    let Told::Found(found, _) = sim.call(user, Ask::read(sim.file(path), recency)).told()? else {
+        return None;
+    };
+    let Found::Version(Some(version)) = &found.value else { panic!("{path} is absent") };
+    Some((version.number, found.certificate.head.ring, found.server))
+}
+
+fn begin_split(sim: &mut Sim, ring: RingId, at: Option<&str>) -> Job<Result<Halves, JobError>> {
+    let at = at.map(|path| sim.file(path));
+    sim.operate(async move |operator| {
+        let split = operator.plan_split(&operator.survey().await, ring, at)?;
+        operator.split(&vec![key("administrator", 0)], &[split]).await?.remove(0)
+    })
+}
+
+/// Gives the offshoot.
+#[track_caller]
+fn split(sim: &mut Sim, ring: RingId, at: &str) -> RingId {
+    let job = begin_split(sim, ring, Some(at));
+    sim.finish(&job, JOB).expect("the job ends").unwrap().upper
+}
+
+/// Gives one ring's seats at the sites that have a spare to those spares.
+fn move_away(sim: &mut Sim, ring: RingId) {
+    let leavers = Vec::from_iter(sim.shape.spares.iter().map(|site| ServerId(site.0.into())));
+    let job = sim.operate(async move |operator| {
+        let mut moves = operator.plan_replacement(&operator.survey().await, &leavers)?;
+        moves.retain(|it| it.seating.ring == ring);
+        operator.carry_out(&vec![key("administrator", 0)], &moves, |_| {}).await
+    });
+    sim.finish(&job, JOB).expect("the job ends").unwrap();
+}
+
+/// A user who has never heard of a split lists every file, and reads every version that was saved.
+#[track_caller]
+fn audit(sim: &mut Sim, user: usize) {
+    let list = sim.call(user, Ask::List(sim.projects[0], Recency::Fresh));
+    let Some(Told::Found(found, _)) = list.told() else { panic!("{list:?}") };
+    let Found::Page { items, .. } = found.value.clone() else { panic!("{found:?}") };
+    let mut paths = Vec::new();
+    for item in items {
+        let Listed::File { path, version } = item else { panic!("{item:?}") };
+        let ask = |number| {
+            let (key, version) = (sim.file(&path), Some(VersionNumber(number)));
+            sim.ask(user, Ask::Read { key, version, range: 0..u64::MAX, recency: Recency::Fresh })
+        };
+        for call in Vec::from_iter((1..=version.number.0).map(ask)) {
+            let call = sim.wait(call);
+            assert!(matches!(call.told(), Some(Told::Found(_, bytes)) if !bytes.is_empty()), "{call:?}");
+        }
+        paths.push(path);
+    }
+    assert_eq!(paths, FILES);
+    assert_eq!(sim.check(), Ok(()));
+}
+
+fn is_of(ring: RingId, message: &Message) -> bool {
+    matches!(message, Message::Ring(ToRing::Member { ring: of, .. }) if *of == ring)
+}
+
+#[test]
+fn a_ring_splits_under_load_and_no_save_fails_or_waits_long() {
+    for (faults, down) in [(1, None), (2, None), (2, Some(ServerId(3)))] {
+        let mut sim = cluster(faults, []);
+        down.into_iter().for_each(|server| sim.kill(server));
+        let (job, mut calls) = (begin_split(&mut sim, RING, None), Vec::new());
+        while sim.is_operating() {
+            let nth = calls.len();
+            calls.push(begin_save(&mut sim, nth % 3, FILES[nth % FILES.len()], 100));
+            sim.run_for(Duration::from_millis(20));
+        }
+        assert_eq!(sim.finish(&job, JOB).unwrap().unwrap().at, sim.file("m"));
+        let wait = |call| {
+            saved(&mut sim, call);
+            let call = sim.history.call(call);
+            call.ended.as_ref().unwrap().0.at - call.began.at
+        };
+        let longest = calls.into_iter().map(wait).max().unwrap();
+        println!("f = {faults}, {down:?} down: the longest save took {longest:?}");
+        assert!(longest < secs(1), "{longest:?}");
+        assert!(!sim.rare.contains_key("caught up by a copy") && !sim.rare.contains_key("deposed a leader"));
+        audit(&mut sim, 3);
+    }
+}
+
+#[test]
+fn a_retry_across_a_split_gets_its_first_outcome() {
+    let mut sim = cluster(1, []);
+    let calls = [100, 200_000].map(|size| begin_save(&mut sim, 2, "t", size));
+    let numbers = calls.map(|call| saved(&mut sim, call));
+    split(&mut sim, RING, "m");
+    for (call, number) in calls.into_iter().zip(numbers) {
+        assert_eq!(sim.call(2, Ask::Retry(call)).outcome(), Some(Outcome::Saved(number)));
+    }
+    assert_eq!(save(&mut sim, 2, "t", 100), VersionNumber(4));
+    audit(&mut sim, 3);
+}
+
+#[test]
+fn the_old_half_cannot_say_that_a_request_of_the_new_one_never_applied() {
+    let mut sim = cluster(1, []);
+    split(&mut sim, RING, "m");
+    let call = begin_save(&mut sim, 2, "t", 100);
+    let number = saved(&mut sim, call);
+    sim.run_for(secs(65));
+    assert_eq!(sim.call(3, Ask::Recall(call)).outcome(), Some(Outcome::Saved(number)));
+}
+
+#[test]
+fn servers_that_replay_the_undivided_ring_fool_no_reader() {
+    let mut sim = cluster(1, []);
+    sim.attack(&[0, 4, 5].map(ServerId), Attack::ReplayOld);
+    sim.run_for(secs(2));
+    let offshoot = split(&mut sim, RING, "m");
+    let number = save(&mut sim, 0, "t", 100);
+    for (user, recency) in [(0, Recency::NEVER_BACKWARD), (3, Recency::Fresh)] {
+        let (found, ring, _) = read(&mut sim, user, "t", recency).unwrap();
+        assert_eq!((found, ring), (number, offshoot));
+    }
+    audit(&mut sim, 2);
+}
+
+#[test]
+fn secondaries_go_on_with_both_halves_without_a_copy() {
+    let mut sim = cluster(1, []);
+    let copies = sim.rare["copied a state"];
+    let offshoot = split(&mut sim, RING, "m");
+    for (path, ring) in [("a", RING), ("t", offshoot)] {
+        let number = save(&mut sim, 0, path, 100);
+        let (found, from, server) = read(&mut sim, 0, path, Recency::NEVER_BACKWARD).unwrap();
+        assert_eq!((found, from, sim.shape.primaries().contains(&server)), (number, ring, false));
+    }
+    assert_eq!(sim.rare["copied a state"], copies);
+}
+
+#[test]
+fn a_power_cut_everywhere_at_any_moment_of_a_split_loses_nothing() {
+    for millis in (0..600).step_by(25) {
+        let mut sim = cluster(1, []);
+        begin_split(&mut sim, RING, Some("m"));
+        assert!(sim.run_until(JOB, |sim| sim.rings().len() == 3));
+        begin_save(&mut sim, 1, "t", 100);
+        sim.run_for(Duration::from_millis(millis));
+        sim.shape.servers().into_iter().for_each(|server| sim.cut_power(server));
+        sim.shape.servers().into_iter().for_each(|server| sim.start(server));
+        FILES.iter().for_each(|path| _ = save(&mut sim, 2, path, 100));
+        assert!(!sim.rare.contains_key("found its disk rolled back"), "at {millis} ms");
+        audit(&mut sim, 3);
+    }
+}
+
+#[test]
+fn a_member_that_slept_through_a_split_is_needed_for_the_offshoots_first_head() {
+    let mut sim = cluster(1, []);
+    let offshoot = RING.offshoot(sim.range(RING));
+    sim.wipe(ServerId(3));
+    sim.lose(move |from, _, message| from == Node::Server(ServerId(2)) && is_of(offshoot, message));
+    begin_split(&mut sim, RING, Some("m"));
+    assert!(sim.run_until(JOB, |sim| sim.rings().len() == 3));
+    // By now the parent has shed the upper half, and nobody keeps the blocks that led to the split.
+    sim.run_for(secs(80));
+    sim.start(ServerId(3));
+    assert!(sim.run_until(secs(20), |sim| sim.holds_all(ServerId(3))));
+    sim.reconnect();
+    save(&mut sim, 1, "t", 100);
+    audit(&mut sim, 3);
+}
+
+#[test]
+fn a_half_moves_to_other_servers_and_splits_again_there() {
+    let mut sim = cluster(1, 0..4);
+    let offshoot = split(&mut sim, RING, "f");
+    move_away(&mut sim, offshoot);
+    assert!(sim.members(offshoot).iter().all(|server| !sim.members(RING).contains(server)));
+    let youngest = split(&mut sim, offshoot, "t");
+    FILES.iter().zip(SIZES).for_each(|(path, size)| _ = save(&mut sim, 2, path, size));
+
+    let (wiped, at) = (sim.shape.spare(2), sim.now());
+    sim.wipe(wiped);
+    sim.start(wiped);
+    assert!(sim.run_until(secs(30), |sim| sim.has_voted_since(wiped, at)));
+    sim.kill(sim.shape.spare(3));
+    let number = save(&mut sim, 2, "t", 100);
+    assert_eq!(
+        read(&mut sim, 0, "t", Recency::Fresh).map(|(n, ring, _)| (n, ring)),
+        Some((number, youngest))
+    );
+    sim.confirm_epochs(1);
+    audit(&mut sim, 1);
+    audit(&mut sim, 3);
+}
+
+#[test]
+fn an_offshoot_that_never_had_a_quorum_is_recovered_from_its_parents_head() {
+    let mut sim = cluster(1, [2, 3]);
+    let offshoot = RING.offshoot(sim.range(RING));
+    sim.lose(move |_, _, message| is_of(offshoot, message));
+    begin_split(&mut sim, RING, Some("m"));
+    assert!(sim.run_until(JOB, |sim| sim.rings().len() == 3));
+    sim.run_for(secs(3));
+    let lost = [ServerId(2), ServerId(3)];
+    lost.into_iter().for_each(|server| sim.kill(server));
+    sim.reconnect();
+    let job = sim.operate(async move |operator| {
+        let plans = operator.plan_recovery(&operator.survey().await, &lost);
+        let plans: Vec<_> = plans.into_values().collect::<Result<_, _>>()?;
+        operator.recover(&vec![key("administrator", 0)], &plans, |_| {}).await?.into_iter().collect()
+    });
+    let heads: Result<Vec<_>, JobError> = sim.finish(&job, JOB).expect("the job ends");
+    assert_eq!(heads.unwrap().len(), 3);
+    FILES.iter().for_each(|path| _ = save(&mut sim, 1, path, 100));
+    audit(&mut sim, 0);
+}
+
+#[test]
+fn only_the_rings_over_a_limit_are_to_split() {
+    let mut sim = Sim::new(1, Shape { projects: 2, ..Shape::tolerating(1) }, Detail::Faults);
+    save(&mut sim, 1, "large", 200_000);
+    let busy = Key::new(sim.projects[1], "busy");
+    let mut over = |limits| {
+        let job = sim.operate(async move |operator| operator.plan_growth(limits).await);
+        while sim.is_operating() {
+            sim.ask(1, Ask::Save(busy.clone(), vec![1].into(), Condition::Always));
+            sim.run_for(Duration::from_millis(50));
+        }
+        Vec::from_iter(sim.finish(&job, JOB).unwrap().unwrap().into_iter().map(|split| split.ring.0))
+    };
+    assert_eq!(over(Limits { updates_a_second: Some(10), bytes: None }), [2]);
+    assert_eq!(over(Limits { updates_a_second: None, bytes: Some(100_000) }), [1]);
+    assert_eq!(over(Limits { updates_a_second: Some(40), bytes: Some(300_000) }), [0; 0]);
+}
+
+#[test]
+fn a_listing_of_the_undivided_ring_is_refused_once_the_upper_half_has_moved_on() {
+    let mut sim = cluster(1, []);
+    begin_split(&mut sim, RING, Some("m"));
+    assert!(sim.run_until(JOB, |sim| sim.rings().len() == 3));
+    let lower = |message: &Message| {
+        matches!(message, Message::Ring(ToRing::Member { ring: RING, message: ToMember::Propose { .. }, .. }))
+    };
+    sim.lose(move |_, _, message| lower(message));
+    save(&mut sim, 0, "t", 100);
+    let list = sim.ask(0, Ask::List(sim.projects[0], Recency::NEVER_BACKWARD));
+    sim.run_for(secs(1));
+    sim.reconnect();
+    assert!(sim.wait(list).told().is_some());
+    assert_eq!(sim.check(), Ok(()));
+}
