@@ -81,3 +81,23 @@ ring's recoveries too, or a client that starts there could not tell that it had 
 
 Not done: the design gives the catalog's members keys of their own, erased with each epoch. They have one key for all
 their rings. An invitation carries the catalog's successions, so at least a new user starts from the present.
+
+## What it costs
+
+In the simulator, with round trips of 30 to 150 ms and no limit on CPU or bandwidth
+(`cargo test -p keel-sim --test seats -- --nocapture`, at 8b1b60d):
+
+| | f = 1 | f = 2 |
+|---|---|---|
+| longest save in a rolling restart of every member (110 and 129 ms before it) | 414 ms | 392 ms |
+| longest save, half of them 200 kB, while the leader's seats move | 603 ms | 655 ms |
+| from a quorum's return to the next save | 368 ms | 412 ms |
+| `recover`, from its survey until the new members have all content | 8.9 s | 10.5 s |
+
+In the lab, once each: `quiet.toml` at half load, in a development build, on a machine with three times as much work as cores.
+
+- **Draining a primary** of 14 seats and 169 MB took 10 s, and broke no promise. The p99 excess of saves was 165 ms meanwhile,
+  207 ms before and 529 ms after. So the machine's noise was larger than the move, and whether a move keeps within 150 ms is
+  not shown. The copy was also far too small to meet its pace for long.
+- **SIGTERM to a leader.** It exited within 1 s. The longest stall around it was 306 ms, and the worst save's excess 128 ms.
+  Some reads were 1.1 s late. We did not find out why; secondaries do lose their parent without warning.
