@@ -64,7 +64,7 @@ async fn revoke(cluster: &Cluster, attacker: &Attacker, user: &SecretKey) -> Hei
         Order::new(attacker.directory.cluster, Command::Publish(vec![(VersionNumber(0), record.clone())]));
     attacker.owner.order(order.signed_by(&administrator)).await.unwrap().saved().unwrap();
     let fact = attacker.owner.prove(record.key(), Recency::Fresh).await.unwrap();
-    attacker.owner.import(fact, attacker.key("")).await.unwrap();
+    attacker.owner.import(fact, &keel_proof::KeyRange::born_in(attacker.project.born_in())).await.unwrap();
     attacker.owner.ledger(attacker.project, Recency::Fresh).await.unwrap().certificate.head.height
 }
 
