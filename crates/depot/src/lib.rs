@@ -74,11 +74,7 @@ impl Default for Periods {
 }
 
 impl Depot {
-    pub fn new(context: Context, now: Now) -> Self {
-        Self::with_periods(context, now, Periods::default())
-    }
-
-    pub fn with_periods(context: Context, now: Now, periods: Periods) -> Self {
+    pub fn new(context: Context, now: Now, periods: Periods) -> Self {
         Self {
             intake: Intake::default(),
             fill: Fill::default(),

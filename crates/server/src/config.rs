@@ -3,6 +3,7 @@
 use std::num::NonZero;
 use std::time::Duration;
 
+use keel_depot::Periods;
 use keel_proof::Role;
 use serde::{Deserialize, Serialize};
 
@@ -28,6 +29,9 @@ pub struct Config {
     pub memory_bytes: u64,
     /// Threads for the network and for checking signatures. 0 chooses by role and by the machine.
     pub threads: usize,
+    /// How long uploaded content is kept even if no version needs it. An upload may take, or be resumed within,
+    /// this long. At least 10.
+    pub upload_minutes: u64,
 }
 
 impl Default for Config {
@@ -40,6 +44,7 @@ impl Default for Config {
             cache_bytes: 10 * GIB,
             memory_bytes: 0,
             threads: 0,
+            upload_minutes: Periods::default().lease.as_secs() / 60,
         }
     }
 }
@@ -76,6 +81,14 @@ impl Config {
     /// A quarter of the open files is kept for the disk and for other servers.
     pub(crate) fn most_clients(&self, role: Role, open_files: u64) -> usize {
         usize::try_from((self.memory(role) / CLIENT_BYTES).min(open_files / 4 * 3)).unwrap_or(usize::MAX)
+    }
+
+    /// A receipt lasts half a lease, and must outlast a request.
+    pub(crate) fn periods(&self) -> Periods {
+        Periods {
+            lease: Duration::from_secs(self.upload_minutes.max(10).saturating_mul(60)),
+            ..Periods::default()
+        }
     }
 
     pub(crate) fn store(&self, role: Role) -> keel_store::Config {

@@ -20,7 +20,7 @@ use crate::monitor::Monitor;
 use crate::process::{NETWORK_THREAD, raise_file_limit, report_panics, survive_file_size_limit};
 use crate::signer::Signer;
 use crate::world::World;
-use crate::{Counters, Error, Folder};
+use crate::{Config, Counters, Error, Folder};
 
 pub type Wrap = Box<dyn Fn(Part, &Context, &Recovered, Box<dyn Machine>) -> Box<dyn Machine>>;
 pub type Observe = Arc<dyn Fn(&Notice) + Send + Sync>;
@@ -104,7 +104,7 @@ impl Server {
             monitor,
             stepped_down: Arc::default(),
         });
-        start_parts(&world, &context, &recovered, hooks.wrap.as_ref())?;
+        start_parts(&world, &config, &context, &recovered, hooks.wrap.as_ref())?;
         network.serve(listener, Arc::new(intake));
         tracing::info!(role = ?me.role, "{} is listening on {address}", me.name);
         Ok(Self { world, fatal, runtime })
@@ -150,16 +150,23 @@ fn parts(role: Role) -> &'static [Part] {
     }
 }
 
-fn machine(part: Part, context: Context, recovered: &Recovered, now: Now) -> Box<dyn Machine> {
+fn machine(
+    part: Part,
+    config: &Config,
+    context: Context,
+    recovered: &Recovered,
+    now: Now,
+) -> Box<dyn Machine> {
     match part {
         Part::Ring => Box::new(keel_ring::Primary::new(context, recovered, now)),
         Part::Tree => Box::new(keel_tree::Holder::new(context, recovered, now)),
-        Part::Depot => Box::new(keel_depot::Depot::new(context, now)),
+        Part::Depot => Box::new(keel_depot::Depot::new(context, now, config.periods())),
     }
 }
 
 fn start_parts(
     world: &Arc<World>,
+    config: &Config,
     context: &Context,
     recovered: &Recovered,
     wrap: Option<&Wrap>,
@@ -167,7 +174,7 @@ fn start_parts(
     let clock = Clock::start();
     for &(part, _) in world.mailboxes.iter() {
         let context = Context { entropy: keel_net::entropy(), ..context.clone() };
-        let mut machine = machine(part, context.clone(), recovered, clock.now());
+        let mut machine = machine(part, config, context.clone(), recovered, clock.now());
         if let Some(wrap) = wrap {
             machine = wrap(part, &context, recovered, machine);
         }

@@ -85,7 +85,7 @@ impl Process {
         if context.directory.servers[&context.me].role == Role::Primary {
             machines.push((Part::Ring, Box::new(Primary::new(context.clone(), &recovered, now))));
             let periods = Periods { lease: LEASE, rest: REST, grace: Duration::ZERO, tick: census_tick };
-            machines.push((Part::Depot, Box::new(Depot::with_periods(context.clone(), now, periods))));
+            machines.push((Part::Depot, Box::new(Depot::new(context.clone(), now, periods))));
         }
         out.extend(machines.iter().map(|(part, _)| Effect::Later(Duration::ZERO, Task::Poll(*part))));
         let thread = |(part, honest)| Thread {
