@@ -176,3 +176,12 @@ The storms had missed all of them, since no planned attack sends just these mess
   ring missed its rate. Only one of the three honest members complained.
 - **Cause.** Not established. We suspect that the others' timeouts were still stretched: blocks that must be fetched
   are never certified briskly, so this leader can keep the stretch from ending early.
+
+## A restarted member collected the content of a block that it had voted for
+
+- **Symptom.** In the first run of a new scenario, before the collector of small chunks was in use: a second after a
+  restart, a member dropped a chunk that only an uncertified block needed.
+- **Cause.** Recovery pinned the block's chunks again, but a primary throws away all the actions of its recovery, as repeats.
+  Pins are the one action that a restart does not keep.
+- **Fix.** They are passed on at the first step, before the depot hears of any ring.
+- **Test.** `it_is_spared_after_a_restart_too` in `crates/sim/tests/retention.rs`.

@@ -8,6 +8,7 @@ use keel_proof::{Blob, Condition, Found, Hash, Op, Outcome, Phase, ServerId, Set
 use keel_sim::{Ask, CallId, Detail, Dice, Node, Shape, Sim, Told};
 use keel_wire::Message;
 use keel_wire::ring::{ToMember, ToRing};
+use keel_wire::tree::{ToHolder, ToTree};
 
 const NO_HISTORY: Settings = Settings { keep_seconds: None, keep_versions: Some(0), quota: None };
 
@@ -127,6 +128,29 @@ fn bytes_that_are_saved_again_behind_a_census_are_spared() {
         keeps_for(&mut sim, tick * 5, 4, &[b"again", b"new"]);
         assert_eq!(holders(&sim, b"garbage"), 0);
     }
+}
+
+#[test]
+fn what_a_slow_copy_has_fetched_is_spared_by_a_census_of_the_old_state() {
+    let (mut sim, away) = (cluster(1, Duration::from_millis(50), NO_HISTORY), ServerId(3));
+    sim.run_for(secs(3));
+    sim.isolate(&[Node::Server(away)]);
+    let contents: Vec<_> = (0..100).map(|_| sim.dice.bytes(60_000)).collect();
+    contents.iter().enumerate().for_each(|(nth, bytes)| save(&mut sim, &format!("{nth:02}"), bytes));
+    sim.run_for(secs(20));
+    sim.reconnect();
+    let last = Hash::of_bytes(&contents[99]);
+    sim.lose(move |_, _, message| match message {
+        Message::Tree(ToTree::Holder { message: ToHolder::Chunks(_, chunks), .. }) => {
+            chunks.iter().any(|(chunk, _)| chunk.hash == last)
+        }
+        _ => false,
+    });
+    sim.run_for(secs(25));
+    assert!(!sim.rare.contains_key("caught up by a copy"));
+    sim.reconnect();
+    assert!(sim.run_until(secs(30), |sim| sim.rare.contains_key("caught up by a copy")));
+    assert!(contents.iter().all(|bytes| holders(&sim, bytes) == 4));
 }
 
 /// A few contents go round a few files, while one member at a time is away.
