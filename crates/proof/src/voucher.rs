@@ -46,7 +46,7 @@ impl Verifier {
         let lineage = match voucher.ring.as_ref().map(|fact| self.record(&directory, fact)).transpose()? {
             Some(Record::Announcement(known)) => Lineage::new(Arc::new(known.committee)),
             Some(Record::Ring(plan)) => Lineage::new(Arc::new(plan.committee(directory.cluster))),
-            None => directory.lineage(voucher.answer.certificate.head.ring).ok_or(misplaced)?,
+            None => directory.lineage(voucher.answer.certificate.head.ring.founded()).ok_or(misplaced)?,
             Some(_) => return Err(misplaced),
         };
         let query = Query::Version(Key::new(project.id, &voucher.path), voucher.number);
@@ -63,12 +63,13 @@ impl Verifier {
 
     fn version(
         &self,
-        mut lineage: Lineage,
+        lineage: Lineage,
         query: &Query,
         answer: &Answer,
     ) -> Result<(Arc<Committee>, Verified<Certificate>, Version), Invalid> {
-        lineage.extend(self, &answer.successions)?;
-        let (expected, found) = (lineage.committee().epoch, answer.certificate.head.epoch);
+        let head = &answer.certificate.head;
+        let lineage = lineage.trace(self, head.ring, &answer.successions)?;
+        let (expected, found) = (lineage.committee().epoch, head.epoch);
         let committee = lineage.committee_at(found).ok_or(Invalid::Epoch { expected, found })?;
         let certificate = self.certificate(committee, answer.certificate.clone())?;
         match certificate.lookup(query, &answer.proof)?.into_inner() {

@@ -39,6 +39,16 @@ fn a_project_splits_under_writes_and_stays_one_project() {
     writers.audit();
     assert_eq!(names(&cluster), before);
     rights_and_the_ledger_span_every_ring(&cluster);
+    certificates_reach_every_ring(&cluster);
+}
+
+fn certificates_reach_every_ring(cluster: &Cluster) {
+    for address in ["keel://demo/dir/a", "keel://demo/dir/z", "keel://demo/zebra"] {
+        succeeds(&mut cluster.keel(&["certificate", "export", address, "proof"]));
+        succeeds(&mut cluster.keel(&["certificate", "check", "proof", "--local", "source"]));
+    }
+    let verified = succeeds(&mut cluster.keel(&["verify", "-r", "keel://demo"]));
+    assert_eq!(verified.matches("signed by").count(), 3, "{verified}");
 }
 
 fn rights_and_the_ledger_span_every_ring(cluster: &Cluster) {

@@ -17,10 +17,11 @@ impl User {
             .client
             .driver()
             .knowledge(|knowledge| (knowledge.ring(ring).lineage.clone(), knowledge.verifier().clone()));
-        let ring = if lineage.first_epoch() > Epoch(0) {
-            Some(self.prove(announcement_key(ring), Recency::NEVER_BACKWARD).await?)
-        } else if founding.rings.iter().all(|plan| plan.ring != ring) {
-            Some(self.prove(ring_key(ring), Recency::NEVER_BACKWARD).await?)
+        let first = lineage.committee_at(lineage.first_epoch()).expect("a lineage has a first epoch");
+        let ring = if first.epoch > Epoch(0) {
+            Some(self.prove(announcement_key(first.ring), Recency::NEVER_BACKWARD).await?)
+        } else if founding.rings.iter().all(|plan| plan.ring != first.ring) {
+            Some(self.prove(ring_key(first.ring), Recency::NEVER_BACKWARD).await?)
         } else {
             None
         };

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use keel_client::{Certified, Error, Pick, Recency, WHOLE};
-use keel_proof::{Key, Version};
+use keel_proof::Version;
 use serde_json::json;
 
 use super::address::Address;
@@ -56,19 +56,19 @@ pub async fn run(desk: &Desk, args: &Args) -> Result<()> {
         Some(local) => unsaved(desk, args, local, &files).await?,
         None => Vec::new(),
     };
-    // A folder may span rings, which are cut by path.
-    let ends = [files.first(), files.last()].into_iter().flatten();
-    let mut heads = BTreeMap::new();
-    for Stored { key, .. } in ends {
-        let evidence = evidence(desk, key).await?;
-        heads.insert(evidence.certificate.head.ring, evidence);
-    }
-    desk.show([report(desk, args, &files, heads.into_values().collect(), &unsaved)])?;
+    desk.show([report(desk, args, &files, evidence(desk, &files).await?, &unsaved)])?;
     if unsaved.is_empty() { Ok(()) } else { mismatch(format!("{} local files are not saved", unsaved.len())) }
 }
 
-async fn evidence(desk: &Desk, key: &Key) -> Result<Certified<Option<Version>>, Error> {
-    desk.user.stat(key, Pick::Latest, Recency::Fresh).await
+/// A fresh head of each ring that holds some of these files, which are in order.
+async fn evidence(desk: &Desk, files: &[Stored]) -> Result<Vec<Certified<Option<Version>>>> {
+    let mut heads = Vec::<Certified<_>>::new();
+    for Stored { key, .. } in files {
+        if heads.last().is_none_or(|last| !last.certificate.head.range.contains(key)) {
+            heads.push(desk.user.stat(key, Pick::Latest, Recency::Fresh).await?);
+        }
+    }
+    Ok(heads)
 }
 
 async fn read(desk: &Desk, file: &Stored) -> Result<()> {
