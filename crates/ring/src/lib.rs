@@ -11,6 +11,7 @@
 #![warn(clippy::disallowed_methods, clippy::iter_over_hash_type)]
 
 mod checkpoint;
+mod pace;
 mod primary;
 mod record;
 mod sealer;

@@ -14,6 +14,7 @@ use keel_wire::ring::{Progress, ToMember, ToRing};
 use keel_wire::tree::ToTree;
 
 use crate::checkpoint::Checkpoints;
+use crate::pace::Pace;
 use crate::record::{Record, SeatRecord};
 use crate::sealer::{Audience, Pledge, Sealer};
 use crate::seat::{Bequest, Seat};
@@ -51,11 +52,19 @@ struct Shared {
     context: Context,
     sealer: Sealer,
     throughput: Throughput,
+    pace: Pace,
 }
 
 impl Shared {
     fn step<'a>(&'a mut self, now: Now, out: &'a mut Vec<Action>) -> Step<'a> {
-        Step { now, context: &self.context, sealer: &mut self.sealer, throughput: &mut self.throughput, out }
+        Step {
+            now,
+            context: &self.context,
+            sealer: &mut self.sealer,
+            throughput: &mut self.throughput,
+            pace: &mut self.pace,
+            out,
+        }
     }
 }
 
@@ -75,7 +84,12 @@ impl Primary {
         let key = SecretKey::from_seed(seed.unwrap_or(Hash::of("keel/voting-key/1", &context.entropy).0));
         let mut primary = Self {
             checkpoints: Checkpoints::new(now.instant, Hash::of("keel/phase", &context.entropy).0[0]),
-            shared: Shared { context, sealer: Sealer::new(key), throughput: Throughput::default() },
+            shared: Shared {
+                context,
+                sealer: Sealer::new(key),
+                throughput: Throughput::default(),
+                pace: Pace::default(),
+            },
             seats: BTreeMap::new(),
             next_tick: now.instant,
             next_pulse: now.instant,
@@ -293,7 +307,7 @@ impl Machine for Primary {
             Input::Synced(ticket) => self.shared.sealer.synced(ticket),
             Input::Checkpointed(ticket) => self.checkpoints.stored(&mut self.shared.step(now, out), ticket),
             Input::Signed(signature) => {
-                let Shared { context, sealer, throughput } = &mut self.shared;
+                let Shared { context, sealer, throughput, .. } = &mut self.shared;
                 let sealed = sealer.signed(signature);
                 if let Some(since) = sealed.iter().map(|(pledge, _)| pledge.since).min() {
                     throughput.sealed(
@@ -319,7 +333,7 @@ impl Machine for Primary {
             seat.poll(step);
         }
         self.start_offshoots(now, out);
-        self.shared.sealer.poll(now.instant, out);
+        self.shared.sealer.poll(now.instant, self.shared.pace.sync_spacing(), out);
     }
 
     fn deadline(&self) -> Option<Instant> {

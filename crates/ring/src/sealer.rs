@@ -3,6 +3,9 @@
 //! A statement joins a seal only once what it vouches for is synced, because anyone who sees the
 //! signature can guess the other leaves. One signature is made at a time, for all rings together, so a
 //! slow signer costs latency and no throughput.
+//!
+//! Syncs are spaced out, and votes are signed as soon as they are synced. Other statements wait a little,
+//! in the hope of sharing the votes' signature.
 
 use std::collections::VecDeque;
 use std::mem;
@@ -11,9 +14,6 @@ use std::time::Duration;
 use keel_machine::{Action, Instant, Peer, Ticket};
 use keel_proof::{MerklePath, Seal, SecretKey, Signature, Statement, merkle_paths};
 use keel_wire::Tag;
-
-/// Every member, secondary and client checks each signature, so a busy server spaces them out.
-const SEAL_SPACING: Duration = Duration::from_millis(2);
 
 /// Bounds what strangers can queue behind a slow signer. Votes are never turned away.
 const WAITING_STATEMENTS: usize = 16 * 1024;
@@ -41,6 +41,7 @@ pub(crate) struct Sealer {
     unsynced: VecDeque<(Ticket, Pledge)>,
     ready: Vec<Pledge>,
     signing: Option<Vec<(Pledge, MerklePath)>>,
+    next_sync: Instant,
     next_seal: Instant,
 }
 
@@ -55,6 +56,7 @@ impl Sealer {
             unsynced: VecDeque::new(),
             ready: Vec::new(),
             signing: None,
+            next_sync: Instant::default(),
             next_seal: Instant::default(),
         }
     }
@@ -108,6 +110,9 @@ impl Sealer {
     pub fn synced(&mut self, synced: Ticket) {
         self.done = self.done.max(synced);
         let count = self.unsynced.partition_point(|(ticket, _)| *ticket <= synced);
+        if count > 0 {
+            self.next_seal = Instant::default();
+        }
         self.ready.extend(self.unsynced.drain(..count).map(|(_, pledge)| pledge));
     }
 
@@ -116,17 +121,17 @@ impl Sealer {
         sealed.into_iter().map(|(pledge, path)| (pledge, Seal { path, signature })).collect()
     }
 
-    pub fn poll(&mut self, now: Instant, out: &mut Vec<Action>) {
-        if self.needed > self.asked {
-            self.asked = self.needed;
+    pub fn poll(&mut self, now: Instant, spacing: Duration, out: &mut Vec<Action>) {
+        if self.sync_due().is_some_and(|due| due <= now) {
+            (self.asked, self.next_sync) = (self.needed, now + spacing);
             out.push(Action::Sync(self.asked));
         }
-        if self.deadline().is_some_and(|due| due <= now) {
+        if self.seal_due().is_some_and(|due| due <= now) {
             let pledges = mem::take(&mut self.ready);
             let leaves: Vec<_> = pledges.iter().map(|pledge| pledge.statement.digest()).collect();
             let (root, paths) = merkle_paths(&leaves);
             self.signing = Some(pledges.into_iter().zip(paths).collect());
-            self.next_seal = now + SEAL_SPACING;
+            self.next_seal = now + spacing * 2;
             out.push(Action::Sign(self.key.clone(), root));
         }
     }
@@ -137,6 +142,14 @@ impl Sealer {
     }
 
     pub fn deadline(&self) -> Option<Instant> {
+        self.sync_due().into_iter().chain(self.seal_due()).min()
+    }
+
+    fn sync_due(&self) -> Option<Instant> {
+        (self.needed > self.asked).then_some(self.next_sync)
+    }
+
+    fn seal_due(&self) -> Option<Instant> {
         (self.signing.is_none() && !self.ready.is_empty()).then_some(self.next_seal)
     }
 }

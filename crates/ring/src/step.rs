@@ -5,6 +5,7 @@ use keel_proof::{Hash, Invalid, RingId, Role, SecretKey, ServerId, encode};
 use keel_wire::reply::Reply;
 use keel_wire::{Message, Tag};
 
+use crate::pace::Pace;
 use crate::record::{Record, SeatRecord};
 use crate::sealer::Sealer;
 use crate::throughput::Throughput;
@@ -14,6 +15,7 @@ pub(crate) struct Step<'a> {
     pub context: &'a Context,
     pub sealer: &'a mut Sealer,
     pub throughput: &'a mut Throughput,
+    pub pace: &'a mut Pace,
     pub out: &'a mut Vec<Action>,
 }
 

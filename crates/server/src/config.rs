@@ -61,8 +61,8 @@ impl Config {
     /// Few, since each idle thread that is woken to look for work costs as much as a small message.
     pub(crate) fn network_threads(&self, role: Role) -> usize {
         let wanted = match (self.threads, role) {
-            (0, Role::Primary) => 4,
-            (0, Role::Secondary) => 2,
+            (0, Role::Primary) => 3,
+            (0, Role::Secondary) => 1,
             (chosen, _) => return chosen,
         };
         std::thread::available_parallelism().map_or(1, NonZero::get).min(wanted)

@@ -115,6 +115,14 @@ impl Mailbox {
         self.push((Peer::Client(link), None), Input::Gone(link), None);
     }
 
+    /// Whether the server's own inputs wait, or so many of others that waiting for more would gain nothing.
+    pub fn is_pressing(&self) -> bool {
+        let queues = self.queues.lock();
+        let waiting =
+            |turns: &Turns| turns.backlogs.values().map(|backlog| backlog.inputs.len()).sum::<usize>();
+        !queues.own.is_empty() || waiting(&queues.servers) + waiting(&queues.clients) > CLIENT_RUN / 2
+    }
+
     /// Waits for inputs, or for the deadline, and appends the next run of them.
     pub fn take(&self, deadline: Option<Instant>, run: &mut Vec<Input>) {
         let mut queues = self.queues.lock();

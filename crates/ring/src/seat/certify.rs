@@ -70,6 +70,7 @@ impl Seat {
         for held in &finals {
             self.bequeath(step, held);
             self.membership.count(held);
+            step.pace.count(step.now.instant, self.ring(), held.executed.outcomes.len());
             step.throughput.count(step.now.instant, held.executed.outcomes.len(), held.content_bytes);
             for (request, _) in &held.executed.outcomes {
                 self.settle(step, *request);

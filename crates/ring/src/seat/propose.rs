@@ -19,9 +19,6 @@ use crate::step::Step;
 /// An idle ring certifies an empty head this often, so that readers can tell idle from stale.
 pub(super) const HEARTBEAT: Duration = Duration::from_secs(1);
 
-/// A block costs every member some syncs and signature checks, so a busy leader spaces them out.
-const BLOCK_SPACING: Duration = Duration::from_millis(5);
-
 /// The spacing of empty blocks while the pipeline is late. They make up for any votes that were lost.
 const LATE_SPACING: Duration = Duration::from_millis(100);
 
@@ -31,13 +28,18 @@ const BLOCK_WEIGHT: usize = 128 * ENTRY_WEIGHT;
 pub(super) struct Lead {
     tip: Tip,
     last_proposal: Option<Instant>,
+    spacing: Duration,
     pub flight: Flight,
 }
 
 impl Seat {
     pub(super) fn take_the_lead(&mut self, step: &Step, base: Tip) {
-        self.term.lead =
-            Some(Lead { tip: base, last_proposal: None, flight: Flight::new(self.save_time(step)) });
+        self.term.lead = Some(Lead {
+            tip: base,
+            last_proposal: None,
+            spacing: Duration::ZERO,
+            flight: Flight::new(self.save_time(step)),
+        });
     }
 
     pub(super) fn next_proposal(&self) -> Option<Instant> {
@@ -51,7 +53,7 @@ impl Seat {
         Some(match lead.flight.late_from() {
             late if self.pool.any_queued() && lead.flight.room() > 0 => {
                 // Fewer and larger blocks are less work for members who are behind.
-                last + if late.is_some_and(|late| last >= late) { BLOCK_SPACING * 4 } else { BLOCK_SPACING }
+                last + if late.is_some_and(|late| last >= late) { lead.spacing * 2 } else { lead.spacing }
             }
             Some(late) => late.max(last + LATE_SPACING).min(last + HEARTBEAT),
             None => last + HEARTBEAT,
@@ -84,6 +86,7 @@ impl Seat {
         if let Some(lead) = &mut self.term.lead {
             lead.tip = tip;
             lead.last_proposal = Some(step.instant());
+            lead.spacing = step.pace.block_spacing();
             lead.flight.proposed(step.instant(), tip.height, weight);
         }
         self.note_proposal(tip.height, tip.hash);

@@ -16,7 +16,7 @@ use keel_wire::ring::ToRing;
 use super::Reader;
 use crate::turn::Turn;
 
-const PACE: Duration = Duration::from_millis(10);
+const PACE: Duration = Duration::from_millis(16);
 /// Longer than the slowest round trip and a signature.
 const ASK_AGAIN: Duration = Duration::from_millis(500);
 const GIVE_UP: Duration = Duration::from_secs(3);
@@ -72,7 +72,9 @@ impl Rounds {
     /// The readers for whom this snapshot is now shown to be fresh.
     pub fn poll(&mut self, turn: &mut Turn, snapshot: &Snapshot) -> Vec<(Reader, Freshness)> {
         if !self.gathered.is_empty() && turn.passed(self.rests_until) {
-            self.rests_until = turn.after(PACE);
+            // Rounds fall on the same ticks of the clock in every ring, so they share packets and signatures.
+            let past_tick = Duration::from_micros(turn.now.time.0 % PACE.as_micros() as u64);
+            self.rests_until = turn.after(PACE - past_tick);
             self.open.push(Round::new(turn, std::mem::take(&mut self.gathered)));
         }
         let mut fresh = Vec::new();
