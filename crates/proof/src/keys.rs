@@ -54,9 +54,19 @@ impl SecretKey {
     }
 }
 
+#[derive(Clone, Copy)]
+pub(crate) struct ParsedKey(VerificationKey);
+
+impl ParsedKey {
+    pub fn signed(&self, digest: &Hash, signature: &Signature) -> bool {
+        self.0.verify(&signature.0.into(), &digest.0).is_ok()
+    }
+}
+
 impl PublicKey {
-    pub(crate) fn signed(&self, digest: &Hash, signature: &Signature) -> bool {
-        VerificationKey::try_from(self.0).is_ok_and(|key| key.verify(&signature.0.into(), &digest.0).is_ok())
+    /// This is a tenth of the work of checking a signature.
+    pub(crate) fn parse(&self) -> Option<ParsedKey> {
+        VerificationKey::try_from(self.0).ok().map(ParsedKey)
     }
 
     /// Whether anyone at all could sign for this key. ZIP-215 accepts points of small order, so they
@@ -109,7 +119,7 @@ mod tests {
     fn is_forgeable(key: &PublicKey) -> bool {
         let mut forgery = [0; 64];
         forgery[0] = 1;
-        key.signed(&Hash::default(), &Signature(forgery))
+        key.parse().is_some_and(|key| key.signed(&Hash::default(), &Signature(forgery)))
     }
 
     #[test]

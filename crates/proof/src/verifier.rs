@@ -8,7 +8,8 @@ use std::{ops::Deref, sync::Arc};
 
 use quick_cache::sync::Cache;
 
-use crate::{Epoch, Hash, PublicKey, RingId, ServerId, Signature};
+use crate::keys::ParsedKey;
+use crate::{Epoch, Hash, PublicKey, RingId, SecretKey, ServerId, Signature};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Verified<T>(pub(crate) T);
@@ -64,20 +65,29 @@ pub enum Invalid {
 #[derive(Clone)]
 pub struct Verifier {
     good: Arc<Cache<Hash, ()>>,
+    keys: Arc<Cache<PublicKey, ParsedKey>>,
 }
 
 impl Default for Verifier {
     /// Remembers a few seconds of a busy server's signatures, in a few megabytes.
     fn default() -> Self {
-        Self { good: Arc::new(Cache::new(1 << 16)) }
+        Self { good: Arc::new(Cache::new(1 << 16)), keys: Arc::new(Cache::new(1 << 12)) }
     }
 }
 
 impl Verifier {
     pub fn signature(&self, key: &PublicKey, digest: &Hash, signature: &Signature) -> Result<(), Invalid> {
-        self.once(Hash::of("keel/memo/signature", &(key, digest, signature)), || {
+        self.once(subject(key, digest, signature), || {
+            let key = self.keys.get_or_insert_with(key, || key.parse().ok_or(Invalid::Signature))?;
             key.signed(digest, signature).then_some(()).ok_or(Invalid::Signature)
         })
+    }
+
+    /// Signs, and remembers the signature as good: a member's own vote is in most quorums that it checks.
+    pub fn sign(&self, key: &SecretKey, digest: &Hash) -> Signature {
+        let signature = key.sign(digest);
+        self.good.insert(subject(&key.public(), digest, &signature), ());
+        signature
     }
 
     /// Runs `check` unless it passed before. `subject` must cover everything that the check reads.
@@ -92,4 +102,8 @@ impl Verifier {
         }
         Ok(())
     }
+}
+
+fn subject(key: &PublicKey, digest: &Hash, signature: &Signature) -> Hash {
+    Hash::of("keel/memo/signature", &(key, digest, signature))
 }

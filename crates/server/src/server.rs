@@ -95,7 +95,7 @@ impl Server {
         let world = Arc::new(World {
             me: me.id,
             folder: folder.clone(),
-            signer: Signer::new(config.sign_time(), Arc::clone(&mailboxes))?,
+            signer: Signer::new(config.sign_time(), context.verifier.clone(), Arc::clone(&mailboxes))?,
             mailboxes,
             network: Arc::clone(&network),
             store,

@@ -5,20 +5,20 @@ use std::thread;
 use std::time::Duration;
 
 use keel_machine::{Input, Part};
-use keel_proof::{Hash, SecretKey};
+use keel_proof::{Hash, SecretKey, Verifier};
 
 use crate::Error;
 use crate::mailbox::Mailboxes;
 
 pub(crate) enum Signer {
     /// A signature takes less time than waking another thread would.
-    Inline(Arc<Mailboxes>),
+    Inline(Verifier, Arc<Mailboxes>),
     Slow(mpsc::Sender<(Part, SecretKey, Hash)>),
 }
 
 impl Signer {
-    pub fn new(delay: Duration, mailboxes: Arc<Mailboxes>) -> Result<Self, Error> {
-        let inline = Self::Inline(mailboxes);
+    pub fn new(delay: Duration, verifier: Verifier, mailboxes: Arc<Mailboxes>) -> Result<Self, Error> {
+        let inline = Self::Inline(verifier, mailboxes);
         if delay.is_zero() {
             return Ok(inline);
         }
@@ -35,7 +35,9 @@ impl Signer {
 
     pub fn sign(&self, part: Part, key: SecretKey, digest: Hash) {
         match self {
-            Self::Inline(mailboxes) => mailboxes.tell(part, Input::Signed(key.sign(&digest))),
+            Self::Inline(verifier, mailboxes) => {
+                mailboxes.tell(part, Input::Signed(verifier.sign(&key, &digest)))
+            }
             Self::Slow(sender) => sender.send((part, key, digest)).expect("the signer outlives the parts"),
         }
     }

@@ -170,7 +170,8 @@ impl Process {
                 Action::Sign(key, digest) => {
                     self.signer_free =
                         self.signer_free.max(now.instant) + (self.context.sign_time + POLL_TIME);
-                    let signed = Task::Input(thread.part, Input::Signed(key.sign(&digest)));
+                    let signed =
+                        Task::Input(thread.part, Input::Signed(self.context.verifier.sign(&key, &digest)));
                     out.push(Effect::Later(self.signer_free.since(now.instant), signed));
                 }
                 Action::Tell(part, ref event) => {
