@@ -185,3 +185,12 @@ The storms had missed all of them, since no planned attack sends just these mess
   Pins are the one action that a restart does not keep.
 - **Fix.** They are passed on at the first step, before the depot hears of any ring.
 - **Test.** `it_is_spared_after_a_restart_too` in `crates/sim/tests/retention.rs`.
+## boto3 gave up on a write while leaders died
+
+- **Symptom.** On two crowded cores, a client that waits 0.6 s for each reply ended with a read timeout. Nothing wrong was seen.
+- **Cause.** Not confirmed: it did not recur under a lighter load. All of a boto3 client's calls share about 35 retries, and that
+  lighter run already had 16 timeouts. The gateway also made each retry slow: it settled the earlier attempt, then read the history
+  to learn what it had just been told, and did both again at every further retry.
+- **Fix.** A retry whose earlier attempt turns out saved is answered at once, and a settled attempt is forgotten. The test keeps its
+  faults, its timeout and its 12 retries a call, but no longer the shared budget, which made it a test of the machine's speed.
+- **Test.** `test_a_counter_is_exact_while_leaders_die` in `crates/s3/tests/test_faults.py`.

@@ -149,12 +149,8 @@ impl Bucket<'_> {
     ) -> Result<(Option<VersionNumber>, Time)> {
         let is_retry = attempt.is_retry();
         let call = attempt.token.map(|token| Hash::of("keel/s3/doubt/1", &(token, key)));
-        if let Some(earlier) = call.and_then(|call| self.account.in_doubt.get(&call)) {
-            // Until it has an outcome, it could still apply after this one.
-            match self.user.submit(&earlier).await {
-                Ok(_) | Err(Error::Expired) => {}
-                Err(error) => return Err(error.into()),
-            }
+        if let Some((number, time)) = self.settle(call).await? {
+            return Ok((Some(number), time));
         }
         let mut guess = if is_retry { None } else { self.guess(key, conditions).await? };
         for _ in 0..ROUNDS {
@@ -180,6 +176,17 @@ impl Bucket<'_> {
             }
         }
         Err(contended())
+    }
+
+    /// The version that an earlier attempt made, if that was in doubt. Until it has an outcome, it could
+    /// still apply after this one.
+    async fn settle(&self, call: Option<Hash>) -> Result<Option<(VersionNumber, Time)>> {
+        let Some(earlier) = call.and_then(|call| self.account.in_doubt.get(&call)) else { return Ok(None) };
+        match self.submit(earlier, call).await {
+            Ok((Outcome::Saved(number), time)) => Ok(Some((number, time))),
+            Ok(_) | Err(Error::Expired) => Ok(None),
+            Err(error) => Err(error.into()),
+        }
     }
 
     /// A condition for the ring that implies these, found without the wait of a fresh read.
@@ -214,7 +221,7 @@ impl Bucket<'_> {
     }
 
     /// If this fails, or the client hangs up meanwhile, the update stays in doubt for its retry to settle.
-    async fn submit(&self, update: Prepared, call: Option<Hash>) -> Result<(Outcome, Time)> {
+    async fn submit(&self, update: Prepared, call: Option<Hash>) -> Result<(Outcome, Time), Error> {
         call.inspect(|call| self.account.in_doubt.insert(*call, update.clone()));
         let outcome = self.user.submit(&update).await?;
         call.inspect(|call| drop(self.account.in_doubt.remove(call)));
