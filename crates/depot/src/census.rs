@@ -8,6 +8,8 @@
 //! - A block's own content is pinned from before it is written until after we were told of the block, or of
 //!   a later head that rules it out. The blocks that we are told of during a census count as met.
 //! - While a state is being copied, all of the ring's chunks are pinned.
+//! - The rings of a project that has split share its chunks. One of them collects for all that we hold, and
+//!   meets their versions too. A ring that we sit in and have not been told of has pinned all its chunks.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -16,7 +18,7 @@ use std::time::Duration;
 use keel_machine::{Action, Event, Instant, Kept, Notice, Part, Snapshot, Ticket, Write};
 use keel_proof::content::ChunkId;
 use keel_proof::state::Bookmark;
-use keel_proof::{Block, Hash, RingId, Time};
+use keel_proof::{Block, Committee, Hash, KeyRange, RingId, Time};
 use keel_wire::admin::Stocktaking;
 
 use crate::Periods;
@@ -46,10 +48,14 @@ pub struct Census {
 
 struct Pass {
     ring: RingId,
-    /// Of the certified head at which it began.
+    /// Of the certified head at which it began, or the earliest of the neighbours'.
     time: Time,
+    /// The keys whose versions are still to be met: the ring's own, and then its neighbours'.
+    walks: VecDeque<(RingId, KeyRange)>,
+    /// Whether a neighbour may have versions that were not met.
+    in_doubt: bool,
     released: u64,
-    /// `None` once every version has been met.
+    /// In the first of the walks. `None` once all its versions have been met.
     bookmark: Option<Bookmark>,
     gatherings: VecDeque<Gathering>,
     needed: Needed,
@@ -73,7 +79,9 @@ impl Census {
 
     /// For blocks that have become final. Their versions may lie behind a pass that is under way.
     pub fn take_in(&mut self, ring: RingId, blocks: &[Arc<Block>]) {
-        let Some(pass) = self.pass.as_mut().filter(|pass| pass.ring == ring) else { return };
+        let Some(pass) = self.pass.as_mut().filter(|pass| pass.ring.founded() == ring.founded()) else {
+            return;
+        };
         for request in blocks.iter().flat_map(|block| &block.batch.entries).map(|entry| &entry.signed.request)
         {
             if let Some(content) = request.inline_content() {
@@ -101,7 +109,26 @@ impl Census {
             && released.wrapping_sub(*before) > counted / RELEASED_ONE_IN
         {
             self.schedule(ring, now);
+            self.schedule_collectors(now, snapshot.lineage.committee(), yard);
         }
+    }
+
+    /// What only that ring needed can go now.
+    pub fn on_left(&mut self, now: Instant, committee: &Committee, yard: &Yard) {
+        self.doubt(committee.ring);
+        self.schedule_collectors(now, committee, yard);
+    }
+
+    fn schedule_collectors(&mut self, now: Instant, Committee { range, .. }: &Committee, yard: &Yard) {
+        let shared =
+            [range.start.project, range.end.project].into_iter().filter(|project| range.meets(*project));
+        shared.filter_map(|project| yard.seats.collector(project)).for_each(|ring| self.schedule(ring, now));
+    }
+
+    /// For a ring of which a neighbour's pass may have missed something.
+    fn doubt(&mut self, ring: RingId) {
+        let is_kin = |pass: &&mut Pass| pass.ring != ring && pass.ring.founded() == ring.founded();
+        self.pass.iter_mut().filter(is_kin).for_each(|pass| pass.in_doubt = true);
     }
 
     /// For a ring with versions that we were never told of: a pass under way may have gone past them.
@@ -127,12 +154,14 @@ impl Census {
         self.next_tick = now + self.periods.tick;
         let Some(mut pass) = self.pass.take().or_else(|| self.begin(yard)) else { return };
         let Some(snapshot) = yard.seats.get(pass.ring).cloned() else { return };
-        let (counting, whole) = (pass.count(now, &snapshot, yard, out), pass.found.lacking == 0);
-        if !counting && pass.swept_to.is_none() {
+        let was_counting = pass.is_counting();
+        pass.walk(now, yard, out);
+        if was_counting && !pass.is_counting() {
             self.unsynced.insert(pass.ring, (yard.shelf.sync(out), pass.found));
             self.last.insert(pass.ring, (pass.released, pass.found.bytes));
         }
-        if counting || (whole && pass.sweep(&snapshot, yard, out)) {
+        let whole = pass.found.lacking == 0 && !pass.in_doubt;
+        if pass.is_counting() || (whole && (!pass.walks.is_empty() || pass.sweep(&snapshot, yard, out))) {
             self.pass = Some(pass);
         } else {
             self.schedule(
@@ -156,6 +185,7 @@ impl Census {
     }
 
     fn retract(&mut self, ring: RingId, out: &mut Vec<Action>) {
+        self.doubt(ring);
         self.unsynced.remove(&ring);
         out.push(Action::Tell(Part::Ring, Event::Counted(ring, None)));
     }
@@ -169,49 +199,72 @@ impl Census {
         self.due.remove(&ring);
         self.last.remove(&ring);
         self.salt = Hash::of("keel/census/1", &self.salt);
+        let committee = yard.seats.get(ring)?.lineage.committee();
+        let mut walks = VecDeque::from([(ring, committee.range.clone())]);
+        // The middle parts of a large project would each walk all the others for nothing.
+        let first = committee.range.start.project;
+        if committee.range.whole_projects() != KeyRange::of(first)
+            || yard.seats.collector(first) == Some(ring)
+        {
+            walks.extend(yard.seats.neighbours(committee));
+        }
         Some(Pass {
             ring,
-            time: yard.seats.time(ring)?,
+            time: walks.iter().filter_map(|(ring, _)| yard.seats.time(*ring)).min()?,
+            walks,
+            in_doubt: false,
             released: yard.seats.get(ring)?.state.released_bytes().unwrap_or_default(),
             bookmark: Some(Bookmark::default()),
             gatherings: VecDeque::new(),
             needed: Needed { salt: self.salt, pages: BTreeMap::new() },
-            found: Stocktaking {
-                epoch: yard.seats.get(ring)?.lineage.committee().epoch,
-                ..Stocktaking::default()
-            },
+            found: Stocktaking { epoch: committee.epoch, ..Stocktaking::default() },
             swept_to: None,
         })
     }
 }
 
 impl Pass {
-    /// Gathers the next versions. False once there are no more.
-    fn count(&mut self, now: Instant, snapshot: &Snapshot, yard: &mut Yard, out: &mut Vec<Action>) -> bool {
+    /// Whether it is still going through the ring's own versions.
+    fn is_counting(&self) -> bool {
+        self.walks.front().is_some_and(|(ring, _)| *ring == self.ring)
+    }
+
+    /// Gathers the next versions, if there are more.
+    fn walk(&mut self, now: Instant, yard: &mut Yard, out: &mut Vec<Action>) {
+        let Some((ring, range)) = self.walks.front().cloned() else { return };
+        let (mut bytes, mut lacking) = (0, 0);
         if self.gatherings.is_empty() {
-            let Some(bookmark) = self.bookmark.take() else { return false };
-            let range = &snapshot.lineage.committee().range;
-            let Ok((contents, next)) = snapshot.state.contents(range, &bookmark, STEPS / 2) else {
-                self.found.lacking += 1;
-                return false;
+            let Some(bookmark) = self.bookmark.take() else {
+                self.walks.pop_front();
+                self.bookmark = Some(Bookmark::default());
+                return;
             };
-            self.bookmark = next;
-            let sizes = contents.iter().map(|(_, content)| content.size);
-            self.found.bytes = sizes.fold(self.found.bytes, u64::saturating_add);
-            let gather =
-                |(project, content)| Gathering::new(self.ring, project, content, Terms::default()).ok();
-            self.gatherings.extend(contents.into_iter().filter_map(gather));
+            match yard.seats.get(ring).and_then(|it| it.state.contents(&range, &bookmark, STEPS / 2).ok()) {
+                Some((contents, next)) => {
+                    self.bookmark = next;
+                    bytes = contents.iter().map(|(_, content)| content.size).fold(0, u64::saturating_add);
+                    let gather =
+                        |(project, content)| Gathering::new(ring, project, content, Terms::default()).ok();
+                    self.gatherings.extend(contents.into_iter().filter_map(gather));
+                }
+                None => lacking += 1,
+            }
         }
         let mut shift = Shift::of(STEPS);
         self.gatherings.retain_mut(|gathering| match gathering.advance(now, &mut shift, yard, out) {
             Ok(progress) => progress != Progress::Complete,
             Err(failure) => {
-                self.found.lacking += u64::from(!matches!(failure, Failure::Malformed(_)));
+                lacking += u64::from(!matches!(failure, Failure::Malformed(_)));
                 false
             }
         });
         shift.met.iter().for_each(|chunk| self.needed.insert(chunk));
-        true
+        if ring == self.ring {
+            self.found.bytes = self.found.bytes.saturating_add(bytes);
+            self.found.lacking += lacking;
+        } else {
+            self.in_doubt |= lacking > 0;
+        }
     }
 
     /// Looks at the next chunks on the disk. False once there are no more.
@@ -219,9 +272,10 @@ impl Pass {
         let range = &snapshot.lineage.committee().range;
         let start = ChunkId { project: range.start.project, hash: Hash::default() };
         let page = yard.shelf.disk.kept_after(self.swept_to.or(Some(start)), STEPS);
-        // Another ring's versions may need the chunks of a project that the two rings share. Empty content
-        // is named by versions, but has no piece for a walk to meet.
-        let ours = page.iter().filter(|(chunk, kept)| range.encloses(chunk.project) && kept.size > 0);
+        // Empty content is named by versions, but has no piece for a walk to meet.
+        let ours = page
+            .iter()
+            .filter(|(chunk, kept)| yard.seats.collector(chunk.project) == Some(self.ring) && kept.size > 0);
         for (chunk, kept) in ours.filter(|(chunk, _)| !self.needed.contains(chunk)) {
             if kept.lease == Some(Kept::LOST_LEASE) {
                 out.push(Action::Write(Write::Lease(*chunk, yard.lease_end(self.ring))));

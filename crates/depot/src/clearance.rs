@@ -36,8 +36,9 @@ impl Clearance {
         self.next_tick = now + TICK;
         let (range, cleared) = first.get_mut();
         let page = yard.shelf.disk.kept_after(Some(*cleared), STEPS);
-        // A project that spans two rings may have chunks that the other needs, and we may not hold it yet.
-        let unneeded = |chunk: &&ChunkId| range.encloses(chunk.project) && !yard.seats.meets(chunk.project);
+        // A project that goes on in another ring of ours is left to that ring's census.
+        let unneeded =
+            |chunk: &&ChunkId| range.meets(chunk.project) && yard.seats.collector(chunk.project).is_none();
         for chunk in page.iter().map(|(chunk, _)| chunk).filter(unneeded) {
             out.push(Action::Write(Write::Discard(*chunk, Time(u64::MAX))));
         }

@@ -105,6 +105,7 @@ impl Depot {
                 self.yard.seats.leave(lineage.committee().ring);
                 self.intake.leave(lineage.committee().ring);
                 self.clearance.begin(lineage.committee());
+                self.census.on_left(now, lineage.committee(), &self.yard);
             }
             Event::Copied(_) | Event::Stored { .. } | Event::Counted(..) | Event::Stop => {}
         }

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use keel_machine::{Context, Link, Snapshot};
 use keel_proof::{Block, Directory, Epoch, Invalid, ProjectId, PublicKey, Right, RingId, Role, ServerId};
+use keel_proof::{Committee, KeyRange};
 use keel_proof::{Time, Verifier};
 use keel_wire::depot::Uploader;
 use keel_wire::reply::Declined;
@@ -45,9 +46,17 @@ impl Seats {
         self.snapshots.remove(&ring);
     }
 
-    /// Whether a ring that we hold may need this project's chunks.
-    pub fn meets(&self, project: ProjectId) -> bool {
-        self.snapshots.values().any(|snapshot| snapshot.lineage.committee().range.meets(project))
+    /// The first of the rings that we hold that may need this project's chunks. It collects them for all.
+    pub fn collector(&self, project: ProjectId) -> Option<RingId> {
+        let meets = |snapshot: &&Snapshot| snapshot.lineage.committee().range.meets(project);
+        self.snapshots.values().find(meets).map(Snapshot::ring)
+    }
+
+    /// The other rings that we hold that share a project with this one, each with its keys in those projects.
+    pub fn neighbours(&self, Committee { ring, range, .. }: &Committee) -> Vec<(RingId, KeyRange)> {
+        let projects = range.whole_projects();
+        let others = self.snapshots.values().map(|it| it.lineage.committee()).filter(|it| it.ring != *ring);
+        others.filter_map(|other| Some((other.ring, other.range.overlap(&projects)?))).collect()
     }
 
     /// Any primary may be about to join a ring, and so need its content.

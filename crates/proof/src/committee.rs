@@ -65,6 +65,17 @@ impl KeyRange {
         Self { start: Key::new(project, ""), end: Key::new(ProjectId(project.0.saturating_add(1)), "") }
     }
 
+    /// All of each project that this range meets.
+    pub fn whole_projects(&self) -> Self {
+        let end = if self.end.path.is_empty() { self.end.clone() } else { Self::of(self.end.project).end };
+        Self { start: Key::new(self.start.project, ""), end }
+    }
+
+    pub fn overlap(&self, other: &Self) -> Option<Self> {
+        let (start, end) = ((&self.start).max(&other.start), (&self.end).min(&other.end));
+        (start < end).then(|| Self { start: start.clone(), end: end.clone() })
+    }
+
     pub fn contains(&self, key: &Key) -> bool {
         self.start <= *key && *key < self.end
     }

@@ -292,7 +292,7 @@ impl Primary {
             step.sealer.sync_key();
             step.rare(RingId::CATALOG, "started without a vote log");
         }
-        self.seats.values().for_each(|seat| seat.log_lineage(step));
+        self.seats.values().for_each(|seat| seat.introduce(step));
     }
 }
 
@@ -377,7 +377,7 @@ fn open_offshoot(
         && ring != ring.founded()
         && let Ok(lineage) = step.context.directory.trace(&step.context.verifier, ring, successions)
     {
-        vacant.insert(Seat::new(step, lineage, None)).log_lineage(step);
+        vacant.insert(Seat::new(step, lineage, None)).introduce(step);
     }
 }
 

@@ -6,6 +6,7 @@ use keel_admin::{Error as JobError, Halves, Limits};
 use keel_adversary::Attack;
 use keel_client::core::Recency;
 use keel_proof::{Condition, Found, Key, Listed, Outcome, RingId, ServerId, SiteId, VersionNumber};
+use keel_proof::{Hash, Op, Settings};
 use keel_sim::{Ask, CallId, Detail, Job, Node, Shape, Sim, Told, key};
 use keel_wire::Message;
 use keel_wire::ring::{ToMember, ToRing};
@@ -299,4 +300,76 @@ fn a_listing_of_the_undivided_ring_is_refused_once_the_upper_half_has_moved_on()
     sim.reconnect();
     assert!(sim.wait(list).told().is_some());
     assert_eq!(sim.check(), Ok(()));
+}
+
+/// Of a project that keeps no history and has split at "m". Gives the offshoot.
+fn split_with(sim: &mut Sim, files: &[(&str, &str)]) -> RingId {
+    let settings = Settings { keep_versions: Some(0), ..Settings::default() };
+    sim.call(0, Ask::Administer(sim.file(""), Op::Configure(settings)));
+    files.iter().for_each(|(path, text)| write(sim, path, text));
+    split(sim, RING, "m")
+}
+
+fn write(sim: &mut Sim, path: &str, text: &str) {
+    let call = sim.ask(1, Ask::Save(sim.file(path), text.as_bytes().to_vec().into(), Condition::Always));
+    saved(sim, call);
+}
+
+fn holds(sim: &Sim, server: u32, text: &str) -> bool {
+    sim.holds(ServerId(server), sim.projects[0], Hash::of_bytes(text.as_bytes()))
+}
+
+/// Looks after every event, since a member that dropped a chunk would soon fetch it again.
+#[track_caller]
+fn keeps_for(sim: &mut Sim, time: Duration, server: u32, texts: &[&str]) {
+    let lost = sim.run_until(time, |sim| texts.iter().any(|text| !holds(sim, server, text)));
+    assert!(!lost, "a needed chunk was collected at {:?}", sim.now());
+}
+
+#[test]
+fn a_chunk_goes_once_neither_half_needs_it() {
+    let mut sim = cluster(1, []);
+    split_with(&mut sim, &[("a", "both"), ("t", "both"), ("f", "lower"), ("m", "upper")]);
+    write(&mut sim, "a", "new");
+    write(&mut sim, "m", "new");
+    keeps_for(&mut sim, secs(60), 1, &["both", "lower", "new"]);
+    assert!(!holds(&sim, 1, "upper"));
+    write(&mut sim, "t", "new");
+    keeps_for(&mut sim, secs(60), 1, &["lower", "new"]);
+    assert!(!holds(&sim, 1, "both"));
+}
+
+#[test]
+fn a_server_that_leaves_one_half_frees_what_only_that_half_needed() {
+    let mut sim = cluster(1, [2]);
+    let offshoot = split_with(&mut sim, &[("a", "both"), ("t", "both"), ("f", "lower"), ("m", "upper")]);
+    move_away(&mut sim, RING);
+    keeps_for(&mut sim, secs(60), 2, &["both", "upper"]);
+    assert!(!holds(&sim, 2, "lower"));
+    move_away(&mut sim, offshoot);
+    assert!(sim.run_until(JOB, |sim| !holds(sim, 2, "both") && !holds(sim, 2, "upper")));
+}
+
+#[test]
+fn a_half_that_is_slow_to_come_back_after_a_restart_keeps_its_content() {
+    for slow_is_lower in [true, false] {
+        let mut sim = cluster(1, []);
+        let offshoot = split_with(&mut sim, &[("a", "lower"), ("t", "upper")]);
+        sim.run_for(secs(30));
+        sim.kill(ServerId(2));
+        let slow = if slow_is_lower { RING } else { offshoot };
+        sim.lose(move |_, to, message| to == Node::Server(ServerId(2)) && is_of(slow, message));
+        sim.start(ServerId(2));
+        keeps_for(&mut sim, secs(60), 2, &["lower", "upper"]);
+    }
+}
+
+#[test]
+fn a_member_that_has_not_seen_the_parent_split_keeps_what_the_offshoot_saves() {
+    let mut sim = cluster(1, []);
+    sim.lose(|_, to, message| to == Node::Server(ServerId(2)) && is_of(RING, message));
+    split_with(&mut sim, &[]);
+    write(&mut sim, "t", "upper");
+    assert!(sim.run_until(JOB, |sim| holds(sim, 2, "upper")));
+    keeps_for(&mut sim, secs(120), 2, &["upper"]);
 }

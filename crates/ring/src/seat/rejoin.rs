@@ -157,7 +157,7 @@ impl Seat {
 
     /// A start may learn of an epoch from a checkpoint, or by executing its handover again. The log must
     /// show that epoch by itself before it holds promises made in it, since the state may be lost.
-    pub fn log_lineage(&self, step: &mut Step) {
+    pub(super) fn log_lineage(&self, step: &mut Step) {
         for succession in self.lineage.since(Epoch(0)) {
             step.log(self.ring(), SeatRecord::Succession(succession.clone()));
         }

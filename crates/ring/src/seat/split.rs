@@ -5,9 +5,11 @@
 //!   over the split copies the offshoot's state from the others, like any member that is behind.
 //! - S3. It calls no roll if the parent's seat had called its own before it learnt of the split. We can
 //!   have voted in the offshoot only after the split, and that roll would have shown it.
+//! - S4. ⚠ The halves of a project share its chunks. So a seat pins all of its own from when it is opened until
+//!   the depot knows its versions.
 
-use keel_machine::Snapshot;
-use keel_proof::{Epoch, Lineage, Succession};
+use keel_machine::{Action, Pinned, Snapshot, Write};
+use keel_proof::{Epoch, Lineage, RingId, Succession, Time};
 use keel_wire::reply::{Declined, Reply};
 
 use super::Seat;
@@ -47,9 +49,18 @@ impl Seat {
         self.bequests.extend(snapshot.map(Bequest::State));
     }
 
+    /// For a seat that was just opened or recovered. Rule S4.
+    pub fn introduce(&self, step: &mut Step) {
+        self.log_lineage(step);
+        if self.ring() != RingId::CATALOG && (self.is_member() || self.chain.certificate().is_some()) {
+            let all = Pinned::All(self.term.committee.range.clone());
+            step.out.push(Action::Write(Write::Pin(self.ring(), Time::default(), all)));
+        }
+    }
+
     /// Begins an offshoot's first epoch, in a seat that was just opened.
     pub fn begin_offshoot(&mut self, step: &mut Step, parent: &Self, in_touch: bool) {
-        self.log_lineage(step);
+        self.introduce(step);
         (self.peers, self.bench) = (parent.peers.for_offshoot(), parent.bench.clone());
         self.membership.stopping = parent.membership.stopping;
         if in_touch {
