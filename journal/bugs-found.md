@@ -194,3 +194,17 @@ The storms had missed all of them, since no planned attack sends just these mess
 - **Fix.** A retry whose earlier attempt turns out saved is answered at once, and a settled attempt is forgotten. The test keeps its
   faults, its timeout and its 12 retries a call, but no longer the shared budget, which made it a test of the machine's speed.
 - **Test.** `test_a_counter_is_exact_while_leaders_die` in `crates/s3/tests/test_faults.py`.
+## An offshoot's members took their own vote for a rolled-back disk
+
+- **Symptom.** In 2 storms of 150, saves did not resume after a split: honest members had given up their keys.
+- **Cause.** A new seat has no log, and was shown the certificate of the split with its own vote in it.
+- **Fix.** A seat looks for lost votes only in its own ring's quorums. The parent's seat looks in the parent's.
+- **Test.** `a_power_cut_everywhere_at_any_moment_of_a_split_loses_nothing` in `crates/sim/tests/splits.rs`.
+
+## A listing went backward across a split
+
+- **Symptom.** In 1 storm of 600, a user saw version 39 of a file, and then a listing with version 33.
+- **Cause.** The file was in the offshoot. The listing came from the parent's last head before the split, which was at
+  the user's floor for the parent and still covered both halves.
+- **Fix.** A read refuses any head whose range the client knows to be divided.
+- **Test.** `a_listing_of_the_undivided_ring_is_refused_once_the_upper_half_has_moved_on` in `crates/sim/tests/splits.rs`.

@@ -21,7 +21,11 @@ impl Certified<super::Page> {
     pub fn next_recency(&self, prefix: &Key, asked: Recency) -> Recency {
         let next = self.next.as_ref().map(|next| Key::new(prefix.project, next));
         let range = &self.certificate.head.range;
-        if next.is_none_or(|next| range.contains(&next)) { Recency::NEVER_BACKWARD } else { asked }
+        match asked {
+            _ if next.is_none_or(|next| range.contains(&next)) => Recency::NEVER_BACKWARD,
+            Recency::NEVER_BACKWARD => Recency::Fresh,
+            asked => asked,
+        }
     }
 }
 

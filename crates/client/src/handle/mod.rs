@@ -16,8 +16,8 @@ use std::time::Duration;
 
 use keel_net::Endpoint;
 use keel_proof::{
-    Committee, Directory, Key, Outcome, ProjectId, PublicKey, Refusal, RingId, SecretKey, ServerId, SiteId,
-    Verifier,
+    Committee, Directory, Key, Lineage, Outcome, ProjectId, PublicKey, Refusal, RingId, SecretKey, ServerId,
+    SiteId, Verifier,
 };
 use tokio::sync::Notify;
 
@@ -85,8 +85,8 @@ impl Client {
     pub async fn warm(&self) {
         self.0.kept_warm.store(true, Ordering::Relaxed);
         let servers: BTreeSet<ServerId> = self.driver().knowledge(|knowledge| {
-            let directory = Arc::clone(knowledge.directory());
-            directory.rings.keys().flat_map(|ring| knowledge.likely_servers(*ring)).collect()
+            let rings = Vec::from_iter(knowledge.lineages().map(Lineage::ring));
+            rings.into_iter().flat_map(|ring| knowledge.likely_servers(ring)).collect()
         });
         let _ = tokio::time::timeout(LONGEST_WARMING, self.driver().warm(&servers)).await;
         self.confirm_epochs_early().await;
