@@ -4,5 +4,6 @@
 mod profile;
 mod reads;
 mod ring;
+mod splits;
 mod stage;
 mod updates;

@@ -12,7 +12,7 @@ use keel_wire::tree::{Read, Span, ToTree};
 use crate::ring::{HOME, Moment, Ring, START, owner, secret};
 use crate::stage::Stage;
 
-const PLAIN: Recency = Recency::Within(Duration::from_secs(5));
+pub const PLAIN: Recency = Recency::Within(Duration::from_secs(5));
 
 /// A ring in which "a" was saved as "one" and then as "two", and its owner at the home site.
 fn two_versions() -> (Ring, Moment, Moment, Stage) {
@@ -22,7 +22,7 @@ fn two_versions() -> (Ring, Moment, Moment, Stage) {
     (ring, one, two, stage)
 }
 
-fn honest(moment: &Moment, read: &Read, bytes: &[u8]) -> Reply {
+pub fn honest(moment: &Moment, read: &Read, bytes: &[u8]) -> Reply {
     let slice = Some(Slice::cut(&bytes.to_vec().into(), 0..u64::MAX));
     Reply::Answer {
         answer: moment.answer(&read.query),
@@ -37,14 +37,14 @@ fn denial(moment: &Moment, ring: &Ring, read: &Read) -> Reply {
 }
 
 impl Stage {
-    fn read(&mut self, ring: &Ring, recency: Recency) -> (ServerId, Read) {
+    pub fn read(&mut self, ring: &Ring, recency: Recency) -> (ServerId, Read) {
         let span = Some(Span { start: 0, end: u64::MAX });
         self.start(Operation::Read { query: Query::Latest(ring.key("a")), span, recency });
         self.asked()
     }
 
     /// The one read that was sent since the last call.
-    fn asked(&mut self) -> (ServerId, Read) {
+    pub fn asked(&mut self) -> (ServerId, Read) {
         match self.sent().as_slice() {
             [(server, Message::Tree(ToTree::Read(read)))] => (*server, (**read).clone()),
             other => panic!("expected one read, not {other:?}"),

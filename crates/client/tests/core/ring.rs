@@ -145,6 +145,20 @@ impl Ring {
         self.lineage.extend(&Verifier::default(), &[recovery]).unwrap();
     }
 
+    /// Gives the ring that splits off, and begins with this path.
+    pub fn split(&mut self, at: &str) -> Self {
+        let Committee { cluster, ring, epoch, range, .. } = (**self.lineage.committee()).clone();
+        let split = Command::Split(Split { ring, range, at: Some(self.key(at)), expires: START });
+        let (charter, order) =
+            (self.directory.founding.charter(), Order::new(cluster, split).signed_by(&secret("admin", 0)));
+        self.apply(
+            &secret("identity", 10),
+            "",
+            Op::Split(Box::new(Mandate { charter, rotations: Vec::new(), order })),
+        );
+        Self { lineage: self.lineage.offshoots(epoch).next().unwrap(), ..self.fork() }
+    }
+
     /// Ends the epoch, and certifies the first head of the next.
     pub fn hand_over(&mut self) -> Moment {
         let op = Op::Rekey { epoch: Epoch(0), voting: secret("new voting", 10).public() };
