@@ -48,8 +48,8 @@ came before the split. It is enough to refuse the heads of the undivided ring.
 
 ## What it costs
 
-In the simulator, with round trips of 30 to 150 ms and 50 saves a second, the slowest save across a split took 436 ms at
-f = 1, 423 ms at f = 2, and 443 ms at f = 2 with a member down. No leader was deposed and nothing was copied
+In the simulator, with round trips of 30 to 150 ms and 50 saves a second, the slowest save across a split took 375 ms at
+f = 1, 425 ms at f = 2, and 443 ms at f = 2 with a member down. No leader was deposed and nothing was copied
 (`cargo test -p keel-sim --test splits under_load -- --nocapture`). It has not been timed on real servers, nor
 run on a ring of more than a few thousand files.
 
