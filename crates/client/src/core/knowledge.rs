@@ -12,6 +12,7 @@ use keel_proof::{Cut, Placement, ServerId, SiteId, Succession, Verified, Verifie
 
 use super::content::PoorRelays;
 use super::gate::Gate;
+use super::hedges::Hedges;
 use super::route::Route;
 use super::suspicion::Suspicion;
 use super::{Floor, Session};
@@ -34,6 +35,7 @@ pub struct Knowledge {
     routes: BTreeMap<(RingId, bool), Route>,
     servers: Servers,
     pub(crate) suspicion: Suspicion,
+    pub(super) hedges: Hedges,
     pub(crate) poor_relays: PoorRelays,
     /// The rings whose gates may have someone to admit.
     pub(super) stirred: Vec<RingId>,
@@ -73,6 +75,7 @@ impl Knowledge {
             routes: BTreeMap::new(),
             servers: Servers::default(),
             suspicion: Suspicion::new(),
+            hedges: Hedges::new(),
             poor_relays: PoorRelays::default(),
             stirred: Vec::new(),
         };

@@ -8,6 +8,7 @@
 mod content;
 mod errand;
 mod gate;
+mod hedges;
 mod knowledge;
 mod lateness;
 mod read;
@@ -260,6 +261,7 @@ impl Core {
     }
 
     pub fn receive(&mut self, now: Now, from: ServerId, tag: Tag, reply: Reply, out: &mut Vec<Output>) {
+        self.knowledge.hedges.heard(now.instant, from);
         self.run(now, tag, out, |errand, turn| errand.hear(turn, from, reply));
         self.admit(now, out);
     }

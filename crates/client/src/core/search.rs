@@ -1,7 +1,7 @@
 //! One errand's walk along a [`Route`](super::route::Route): a server at a time, in rounds.
 //!
 //! A server that is late stays asked, so the first good answer wins, whoever sends it. Each one
-//! that is late doubles the slack for the next, or a general overload would multiply every read.
+//! that is late doubles the slack for the next, and [`Hedges`](super::hedges::Hedges) bounds how many reads go on.
 
 use std::time::Duration;
 
@@ -12,6 +12,8 @@ use super::errand::Turn;
 
 const FIRST_PAUSE: Duration = Duration::from_millis(50);
 const LONGEST_PAUSE: Duration = Duration::from_secs(1);
+/// How soon a read that was refused a hedge asks again.
+const HOLD: Duration = Duration::from_millis(50);
 const MOST_DOUBLINGS: u32 = 3;
 
 pub(crate) struct Search {
@@ -24,6 +26,8 @@ pub(crate) struct Search {
     asked: Vec<(ServerId, Instant)>,
     /// The server asked last, until it is late or fails.
     awaited: Option<ServerId>,
+    /// When its answer becomes late.
+    due: Instant,
     wake: Instant,
     /// What each server may take beyond what a small read does.
     allowance: Duration,
@@ -31,8 +35,8 @@ pub(crate) struct Search {
 
 impl Search {
     pub fn new(ring: RingId, fresh: bool) -> Self {
-        let (wake, allowance) = Default::default();
-        Self { ring, fresh, round: 0, silent: 0, asked: Vec::new(), awaited: None, wake, allowance }
+        let (due, wake, allowance) = Default::default();
+        Self { ring, fresh, round: 0, silent: 0, asked: Vec::new(), awaited: None, due, wake, allowance }
     }
 
     pub fn allowing(self, allowance: Duration) -> Self {
@@ -43,13 +47,27 @@ impl Search {
         self.wake
     }
 
-    /// Gives up waiting for the last server alone, and names the next to ask, if it is time to ask one.
+    /// At the start and at each [`Self::wake`]: names the next server to ask, if it is time to ask one.
     pub fn hedge(&mut self, turn: &mut Turn) -> Option<ServerId> {
+        let (now, hedges) = (turn.now.instant, &mut turn.knowledge.hedges);
+        match self.asked.last().filter(|_| self.awaited.is_some()) {
+            Some(&(server, asked)) if !hedges.grant(now, server, asked, self.due) => {
+                self.wake = now + HOLD;
+                return None;
+            }
+            None if self.round == 0 => hedges.earn(),
+            _ => {}
+        }
+        self.move_on(turn)
+    }
+
+    /// Gives up waiting for the last server alone.
+    fn move_on(&mut self, turn: &mut Turn) -> Option<ServerId> {
         let now = turn.now.instant;
         let (route, servers) = turn.knowledge.route(self.ring, self.fresh);
         if let Some(server) = self.awaited.take() {
             route.missed(now, server);
-            self.silent += u32::from(now >= self.wake);
+            self.silent += u32::from(now >= self.due);
         }
         let Some(choice) = route.choose(now, servers, |server| self.asked_at(server).is_some()) else {
             self.asked.clear();
@@ -59,14 +77,15 @@ impl Search {
         };
         self.asked.push((choice.server, now));
         self.awaited = Some(choice.server);
-        self.wake =
+        self.due =
             now + choice.network + choice.slack * (1 << self.silent.min(MOST_DOUBLINGS)) + self.allowance;
+        self.wake = self.due;
         self.awaited
     }
 
     /// This server will give no good answer. Names the next to ask, unless another is still awaited.
     pub fn failed(&mut self, turn: &mut Turn, server: ServerId) -> Option<ServerId> {
-        if self.awaited == Some(server) { self.hedge(turn) } else { None }
+        if self.awaited == Some(server) { self.move_on(turn) } else { None }
     }
 
     /// As [`Self::failed`], for a server that does not follow the ring. One at our own site costs next
@@ -74,7 +93,7 @@ impl Search {
     pub fn not_following(&mut self, turn: &mut Turn, server: ServerId) -> Option<ServerId> {
         if self.awaited == Some(server) && turn.knowledge.route(self.ring, self.fresh).0.is_local(server) {
             self.awaited = None;
-            return self.hedge(turn);
+            return self.move_on(turn);
         }
         self.failed(turn, server)
     }

@@ -1,3 +1,4 @@
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -5,9 +6,9 @@ use keel_client::core::{Done, Operation};
 use keel_client::{Class, Error, Recency};
 use keel_proof::content::Slice;
 use keel_proof::*;
-use keel_wire::Message;
 use keel_wire::reply::{Declined, Reply};
 use keel_wire::tree::{Read, Span, ToTree};
+use keel_wire::{Message, Tag};
 
 use crate::ring::{HOME, Moment, Ring, START, owner, secret};
 use crate::stage::Stage;
@@ -194,6 +195,35 @@ fn a_silent_server_is_hedged_then_avoided_then_probed() {
     assert_eq!(stage.read_from(&two, &ring, b"two"), silent);
     assert_eq!(stage.read_from(&two, &ring, b"two"), silent);
     assert_eq!(stage.liars(), []);
+}
+
+/// Sends 1,000 reads to one server, and counts those sent again as time passes with none answered.
+fn hedges_within(millis: u64, talking: bool) -> usize {
+    let (ring, _, _, mut stage) = two_versions();
+    let read = Operation::Read { query: Query::Latest(ring.key("a")), span: None, recency: PLAIN };
+    (0..1000).for_each(|_| stage.start_another(read.clone()));
+    let first = stage.sent()[0].0;
+    stage.tag = Tag(0);
+    for _ in 0..millis / 10 {
+        if talking {
+            stage.reply(first, Reply::Declined(Declined::NoContent));
+        }
+        stage.pass(Duration::from_millis(10));
+    }
+    let tag =
+        |(_, message)| if let Message::Tree(ToTree::Read(read)) = message { Some(read.tag) } else { None };
+    stage.sent().into_iter().filter_map(tag).collect::<BTreeSet<_>>().len()
+}
+
+#[test]
+fn a_busy_server_costs_few_hedges_but_cannot_keep_a_read_for_long() {
+    assert!((1..100).contains(&hedges_within(1000, true)));
+    assert_eq!(hedges_within(1200, true), 1000);
+}
+
+#[test]
+fn a_silent_server_is_left_by_every_read_whatever_the_budget() {
+    assert_eq!(hedges_within(200, false), 1000);
 }
 
 #[test]

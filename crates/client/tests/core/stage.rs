@@ -39,6 +39,11 @@ impl Stage {
         self.tag = self.core.start(self.now, &self.session, operation, PATIENCE, &mut self.out);
     }
 
+    /// Leaves the operation before running.
+    pub fn start_another(&mut self, operation: Operation) {
+        self.tag = self.core.start(self.now, &self.session, operation, PATIENCE, &mut self.out);
+    }
+
     pub fn reply(&mut self, from: ServerId, reply: Reply) {
         self.core.receive(self.now, from, self.tag, reply, &mut self.out);
     }
