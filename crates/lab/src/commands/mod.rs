@@ -8,13 +8,16 @@ use std::fs;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, bail};
+use keel_client::Profile;
+use keel_proof::SiteId;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::signal::unix::{SignalKind, signal};
 
+use crate::folder::RunFolder;
 use crate::formats::hosts::{Host, HostRole};
 use crate::formats::topology::Topology;
 use crate::formats::workload::Workload;
-use crate::plan::{Setup, Sharing, Wan};
+use crate::plan::{Plan, Setup, Sharing, Wan};
 
 /// Clear of the ports that `--hosts` uses, and of the ephemeral ones.
 const FIRST_LOCAL_PORT: u16 = 20_000;
@@ -64,6 +67,12 @@ impl ClusterArgs {
 fn own_loopback() -> String {
     let [_, high, middle, low] = std::process::id().to_be_bytes();
     format!("127.{}.{middle}.{low}", 128 | high)
+}
+
+/// With this as its home, `keel` is the owner of the first project.
+fn owner_profile(plan: &Plan, folder: &RunFolder, site: usize) -> Result<Profile> {
+    let owner = &plan.people.projects[0].owner;
+    Ok(Profile::create(folder.profile(), &plan.directory.founding, owner, SiteId(site as u16))?)
 }
 
 /// Runs `work` on this thread. A signal drops it, which ends its servers and removes its namespaces.

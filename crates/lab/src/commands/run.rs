@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use tokio::task::spawn_blocking;
 
-use super::{ClusterArgs, until_signal};
+use super::{ClusterArgs, owner_profile, until_signal};
 use crate::clock::{Clock, SECOND, micros, seconds, unix_us};
 use crate::cluster::Cluster;
 use crate::folder::RunFolder;
@@ -183,6 +183,7 @@ async fn prepare(plan: &'static Plan, folder: &RunFolder, cluster: &mut Cluster)
     cluster.found()?;
     cluster.start().await?;
     tokio::try_join!(preload::run(plan, folder), roll_call::create(plan))?;
+    owner_profile(plan, folder, plan.setup.hosts[plan.setup.me].site)?;
     eprintln!("started and preloaded in {:.1} s", began.elapsed().as_secs_f64());
     if let Some(start) = plan.setup.start_unix_us.filter(|_| plan.has_old_disks()) {
         Clock::starting_at(start).reach(-plan.warmup_us() - MARGIN_US).await;

@@ -6,12 +6,11 @@ use std::path::{Path, PathBuf};
 use std::process::{ExitCode, ExitStatus};
 
 use anyhow::{Context, Result};
-use keel_client::{HOME_VARIABLE, Profile};
-use keel_proof::SiteId;
+use keel_client::HOME_VARIABLE;
 use keel_s3::Gateway;
 use tokio::process::Command;
 
-use super::{ClusterArgs, until_signal};
+use super::{ClusterArgs, owner_profile, until_signal};
 use crate::clock::{Clock, SECOND, unix_us};
 use crate::cluster::Cluster;
 use crate::folder::RunFolder;
@@ -68,8 +67,7 @@ async fn host(plan: &'static Plan, folder: &RunFolder, site: usize, words: &[Str
         plan.site_name(site)
     );
 
-    let owner = &plan.people.projects[0].owner;
-    let profile = Profile::create(folder.profile(), &plan.directory.founding, owner, SiteId(site as u16))?;
+    let profile = owner_profile(plan, folder, site)?;
     let mut command = as_user(plan, profile.folder(), site, words)?;
     let start = async move || Ok(Gateway::start(&profile, &[], &Default::default())?);
     let gateway = wan::at_site(plan, site, start).await?;

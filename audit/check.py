@@ -1,0 +1,196 @@
+#!/usr/bin/env python3
+"""Judges a history against Keel's promises. Each rule yields a reason and a line for every breach."""
+
+import argparse
+import json
+import sys
+from collections import Counter, defaultdict
+from pathlib import Path
+
+from history import UPDATES, Index, content_of, file_of, is_fresh, is_saved, load, sightings
+
+STAMP_ERROR_S = 3  # By which a leader's stamp may be off, as docs/guarantees.md allows.
+
+
+def saved_versions_survive(index):
+    """Every audit finds every version that was reported saved."""
+    audits = defaultdict(set)
+    for line in index.lines:
+        if line["phase"] == "audit":
+            found = audits[line["source"]]
+            if line["op"] == "read_version" and line["outcome"] in ("ok", "absent"):
+                found.add((file_of(line), line["version"], content_of(line)))
+    for line in filter(is_saved, index.lines):
+        for name, found in audits.items() or [("an audit, since there was none", ())]:
+            if (file_of(line), line["version"], content_of(line)) not in found:
+                yield f"not found by {name}", line
+
+
+def one_order_of_versions(index):
+    """A number has one content and one maker, and an update comes after all that was known before it began."""
+    for file in index.files.values():
+        for lines in file.saved.values():
+            yield from (("a second update made this version", line) for line in lines[1:])
+        for first, *others in file.claims.values():
+            yield from ((f"differs from {first}", line) for line in others if content_of(line) != content_of(first))
+    for line in index.lines:
+        if line["op"] in UPDATES and sightings(line):
+            known = index.known_before(file_of(line), line["start_us"])
+            if line["version"] < known + is_saved(line):
+                yield f"version {known} was known before it began", line
+        numbers = [number for number, _ in line.get("logged", [])]
+        if line["outcome"] == "ok" and numbers != list(range(len(numbers), 0, -1)):
+            yield "the log does not count down to 1", line
+
+
+def nothing_is_forged(index):
+    """Every version that was shown was sent by somebody, before it was shown, with those bytes."""
+    for line in index.lines:
+        if line.get("wrong"):
+            yield line["wrong"], line
+        if line.get("sent", line.get("hash")) != line.get("hash"):
+            yield "the range is not what was saved", line
+        if line.get("asked") and sightings(line) and line["version"] != line["asked"]:
+            yield "another version than was asked for", line
+        for file, version in sightings(line):
+            writers = index.files[file].saved.get(version) or index.files[file].unknown
+            if not any(writer["start_us"] <= line["end_us"] + index.slack_us for writer in writers):
+                yield f"nobody had sent version {version} of {file}", line
+            if line["op"] == "list" and writers and all(writer["op"] == "delete" for writer in writers):
+                yield f"lists a delete of {file}", line
+    for file in index.files.values():
+        for version, (line, *_) in file.claims.items():
+            if version not in file.saved and not any(could_make(index, sent, line) for sent in file.unknown):
+                yield "no update that may have applied could make this", line
+
+
+def could_make(index, update, claim):
+    version = claim["version"]
+    return (
+        content_of(update) == content_of(claim)
+        and update.get("if_version") in (None, version - 1)
+        and index.known_before(file_of(update), update["start_us"]) < version
+    )
+
+
+def updates_apply_at_most_once(index):
+    """There are no more versions than updates to make them, and conditions are judged truly."""
+    for name, file in index.files.items():
+        latest = max((version for _, version in file.seen), default=0)
+        if latest > len(file.saved) + len(file.unknown):
+            yield f"{latest} versions, from {len(file.saved)} saved and {len(file.unknown)} unknown updates", name
+        spare = Counter(map(content_of, file.unknown))
+        for version, (line, *_) in file.claims.items():
+            if version not in file.saved:
+                spare[content_of(line)] -= 1
+                if spare[content_of(line)] < 0:
+                    yield "more versions have this content than updates sent it", line
+    for line in index.lines:
+        condition = line.get("if_version")
+        if condition is not None and is_saved(line) and line["version"] != condition + 1:
+            yield "applied against its condition", line
+        if line["outcome"] == "conflict" and condition in (None, line["version"]):
+            yield "a conflict, though no condition failed", line
+        requests = [request for _, request in line.get("logged", [])]
+        if len(set(requests)) < len(requests):
+            yield "one request made two versions", line
+
+
+def older_than(index, lines, owed):
+    """The answers that do not reflect the version which `owed` names for each file."""
+    for line in lines:
+        if line["outcome"] in ("ok", "absent"):
+            for file, shown in shown_by(index, line):
+                least = owed(line, file)
+                if not (index.files[file].may_be_absent_from(least) if shown is None else shown >= least):
+                    yield f"{file} had reached version {least}", line
+
+
+def shown_by(index, line):
+    """How far an answer says that each file has come. None is absent, at a version that it does not tell."""
+    if line["op"] == "list":
+        listed = dict(line["listed"])
+        last = None if line["last_page"] else max(listed)
+        paths = (path for path in index.paths[line["project"]] if line["path"] <= path <= (last or path))
+        return [((line["project"], path), listed.get(path)) for path in paths]
+    if line.get("asked"):
+        return [] if line["version"] else [(file_of(line), line["asked"] - 1)]
+    return [(file_of(line), line.get("version"))]
+
+
+def reads_never_go_backward(index):
+    """A user's read reflects all that they had seen or written in the project, and all that came before that."""
+    return older_than(index, index.lines, index.owed_to_user)
+
+
+def fresh_reads_miss_nothing(index):
+    """A fresh read, or an update's answer, reflects all that anyone knew before it began."""
+    lines = (line for line in index.lines if is_fresh(line) or line["op"] in UPDATES)
+    return older_than(index, lines, lambda line, file: index.known_before(file, line["start_us"]))
+
+
+def plain_reads_keep_their_bound(index):
+    """A plain read reflects all that was known `max_stale_s` before it began."""
+
+    def owed(line, file):
+        return index.known_before(file, line["start_us"] - (line["max_stale_s"] + STAMP_ERROR_S) * 1e6)
+
+    return older_than(index, (line for line in index.lines if line["max_stale_s"] is not None), owed)
+
+
+def updates_get_answers(index, excused):
+    """Every update ends as saved, a conflict or absent, unless its site could not reach a quorum."""
+    for line in index.lines:
+        if line["op"] in UPDATES and line["outcome"] in ("unknown", "refused") and line["site"] not in excused:
+            yield "no definite answer", line
+
+
+RULES = [
+    saved_versions_survive,
+    one_order_of_versions,
+    nothing_is_forged,
+    updates_apply_at_most_once,
+    reads_never_go_backward,
+    fresh_reads_miss_nothing,
+    plain_reads_keep_their_bound,
+]
+
+
+def judge(lines, slack_us=0, excused=None):
+    """The breaches, by rule. With `excused` as None, no update is owed an answer."""
+    index = Index(lines, slack_us)
+    breaches = {rule.__name__: list(rule(index)) for rule in RULES}
+    if excused is not None:
+        breaches[updates_get_answers.__name__] = list(updates_get_answers(index, excused))
+    return {rule: found for rule, found in breaches.items() if found}
+
+
+def summary(lines):
+    updates = Counter(line["outcome"] for line in lines if line["op"] in UPDATES)
+    reads = Counter(line["outcome"] for line in lines if line["op"] not in UPDATES and line["phase"] != "audit")
+    audits = len({line["source"] for line in lines if line["phase"] == "audit"})
+    waits = [line["end_us"] - line["start_us"] for line in lines if is_saved(line) and line["phase"] == "run"]
+    longest = max(waits, default=0) / 1e6
+    return f"updates {dict(updates)}, reads {dict(reads)}, {audits} audits, longest save {longest:.1f} s"
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("folders", nargs="+", type=Path, help="all of one run: one for each machine")
+    parser.add_argument("--clock-slack-ms", type=float, default=0)
+    parser.add_argument("--answers", nargs="*", metavar="SITE", help="demand an answer to every update, but these sites'")
+    args = parser.parse_args()
+    lines = load(args.folders)
+    if not any(map(is_saved, lines)):
+        sys.exit("nothing was saved, so there is nothing to judge")
+    breaches = judge(lines, args.clock_slack_ms * 1000, args.answers)
+    for rule, found in breaches.items():
+        print(f"BROKEN {len(found)} times: {rule.replace('_', ' ')}")
+        for reason, line in found[:3]:
+            print(f"  {reason}: {json.dumps(line)[:600]}")
+    print(f"{'BROKEN' if breaches else 'kept'}: {summary(lines)}")
+    sys.exit(bool(breaches))
+
+
+if __name__ == "__main__":
+    main()

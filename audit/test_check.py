@@ -1,0 +1,102 @@
+"""The checker passes a true history, and names the right rule for each way of doctoring it."""
+
+import unittest
+
+from check import judge
+
+
+def line(second, user, op, outcome, version=None, content=None, **more):
+    bytes_ = {"hash": content, "size": 1} if content else {}
+    return {
+        **{"phase": "run", "source": "run", "project": "p", "path": "a", "site": "oslo", "max_stale_s": 20},
+        **{"user": user, "op": op, "outcome": outcome, "version": version, **bytes_},
+        **{"start_us": second * 10**6, "end_us": second * 10**6 + 1000, **more},
+    }
+
+
+def audit(outcome, version, content=None, **more):
+    return line(99, "auditor", "read_version", outcome, version, content, phase="audit", asked=version, **more)
+
+
+def true_history():
+    return {
+        "first": line(1, "ann", "save", "ok", 1, "one"),
+        "guarded": line(2, "bob", "save_if", "ok", 2, "two", if_version=1),
+        "loser": line(3, "ann", "save_if", "conflict", 2, "lost", if_version=1),
+        "lagging": line(4, "cat", "read", "ok", 1, "one"),
+        "own": line(4, "bob", "read", "ok", 2, "two"),
+        "other file": line(5, "dan", "save", "ok", 1, "bee", path="b"),
+        "after other file": line(6, "dan", "read", "ok", 2, "two"),
+        "list": line(7, "dan", "list", "ok", path="", listed=[["a", 2], ["b", 1]], last_page=True),
+        "range": line(7, "bob", "read_range", "ok", 2, "w", sent="w", asked=2),
+        "unknown": line(8, "ann", "save", "unknown", None, "three"),
+        "fresh": line(9, "eve", "fresh_read", "ok", 3, "three"),
+        "delete": line(10, "ann", "delete", "ok", 4),
+        "log": line(11, "ann", "log", "ok", 4, logged=[[4, "z"], [3, "y"], [2, "x"], [1, "w"]]),
+        "late": line(50, "fay", "read", "absent", 4),
+        "audit 1": audit("ok", 1, "one"),
+        "audit 2": audit("ok", 2, "two"),
+        "audit 4": audit("absent", 4),
+        "audit b": audit("ok", 1, "bee", path="b"),
+    }
+
+
+ONE = {"outcome": "ok", "version": 1, "hash": "one", "size": 1}
+
+DOCTORED = [
+    ("saved_versions_survive", "audit 2", {"outcome": "failed"}),
+    ("saved_versions_survive", "audit 2", {"outcome": "absent", "version": 0}),
+    ("saved_versions_survive", "audit 2", {"hash": "rot"}),
+    ("saved_versions_survive", "audit 4", {"source": "a second audit"}),
+    ("one_order_of_versions", "lagging", {"hash": "fork"}),
+    ("one_order_of_versions", "loser", {"outcome": "ok"}),
+    ("one_order_of_versions", "delete", {"version": 3}),
+    ("one_order_of_versions", "log", {"logged": [[4, "z"], [2, "x"], [1, "w"]]}),
+    ("nothing_is_forged", "fresh", {"hash": "forged"}),
+    ("nothing_is_forged", "fresh", {"hash": "lost"}),
+    ("nothing_is_forged", "unknown", {"outcome": "refused"}),
+    ("nothing_is_forged", "unknown", {"if_version": 1}),
+    ("nothing_is_forged", "lagging", {"outcome": "absent", "version": 4}),
+    ("nothing_is_forged", "range", {"hash": "x"}),
+    ("nothing_is_forged", "range", {"asked": 1}),
+    ("nothing_is_forged", "list", {"listed": [["a", 2], ["b", 1], ["c", 1]]}),
+    ("updates_apply_at_most_once", "delete", {"version": 5}),
+    ("updates_apply_at_most_once", "late", {"outcome": "ok", "version": 5, "hash": "three", "size": 1}),
+    ("updates_apply_at_most_once", "guarded", {"if_version": 0}),
+    ("updates_apply_at_most_once", "loser", {"if_version": 2}),
+    ("updates_apply_at_most_once", "log", {"logged": [[4, "z"], [3, "x"], [2, "x"], [1, "w"]]}),
+    ("reads_never_go_backward", "own", ONE),
+    ("reads_never_go_backward", "own", {"outcome": "absent", "version": 0}),
+    ("reads_never_go_backward", "after other file", ONE),
+    ("reads_never_go_backward", "list", {"listed": [["a", 1], ["b", 1]]}),
+    ("reads_never_go_backward", "list", {"listed": [["a", 2]]}),
+    ("reads_never_go_backward", "range", {"outcome": "absent", "version": 0}),
+    ("fresh_reads_miss_nothing", "fresh", ONE),
+    ("fresh_reads_miss_nothing", "lagging", {"fresh": True}),
+    ("plain_reads_keep_their_bound", "late", ONE),
+]
+
+
+class Checker(unittest.TestCase):
+    def test_a_true_history_is_kept(self):
+        self.assertEqual(judge(list(true_history().values())), {})
+
+    def test_each_doctored_history_breaks_its_rule(self):
+        for rule, name, change in DOCTORED:
+            with self.subTest(name=name, change=change):
+                history = true_history()
+                history[name].update(change)
+                self.assertIn(rule, judge(list(history.values())))
+
+    def test_a_history_needs_an_audit(self):
+        lines = [line for line in true_history().values() if line["phase"] != "audit"]
+        self.assertIn("saved_versions_survive", judge(lines))
+
+    def test_only_an_excused_site_may_go_unanswered(self):
+        lines = list(true_history().values())
+        self.assertIn("updates_get_answers", judge(lines, excused=[]))
+        self.assertEqual(judge(lines, excused=["oslo"]), {})
+
+
+if __name__ == "__main__":
+    unittest.main()
