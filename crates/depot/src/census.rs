@@ -15,7 +15,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use keel_machine::{Action, Event, Instant, Kept, Notice, Part, Snapshot, Ticket, Write};
+use keel_machine::{Action, Event, Instant, Kept, Part, Snapshot, Ticket, Write};
 use keel_proof::content::ChunkId;
 use keel_proof::state::Bookmark;
 use keel_proof::{Block, Committee, Hash, KeyRange, RingId, Time};
@@ -268,7 +268,7 @@ impl Pass {
     }
 
     /// Looks at the next chunks on the disk. False once there are no more.
-    fn sweep(&mut self, snapshot: &Snapshot, yard: &Yard, out: &mut Vec<Action>) -> bool {
+    fn sweep(&mut self, snapshot: &Snapshot, yard: &mut Yard, out: &mut Vec<Action>) -> bool {
         let range = &snapshot.lineage.committee().range;
         let start = ChunkId { project: range.start.project, hash: Hash::default() };
         let page = yard.shelf.disk.kept_after(self.swept_to.or(Some(start)), STEPS);
@@ -280,8 +280,7 @@ impl Pass {
             if kept.lease == Some(Kept::LOST_LEASE) {
                 out.push(Action::Write(Write::Lease(*chunk, yard.lease_end(self.ring))));
             } else if kept.lease < Some(self.time) {
-                out.push(Action::Write(Write::Discard(*chunk, self.time)));
-                out.push(Action::Notice(Notice::Rare(self.ring, "chunk collected")));
+                yard.shelf.discard(self.ring, *chunk, self.time, out);
             }
         }
         self.swept_to = page.last().map(|(chunk, _)| *chunk);

@@ -134,6 +134,7 @@ impl Machine for Depot {
 
     fn poll(&mut self, now: Now, out: &mut Vec<Action>) {
         let (now, yard) = (now.instant, &mut self.yard);
+        yard.shelf.count_discards(out);
         yard.fetcher.give_up_on_silence(now, out);
         self.intake.poll(now, yard, out);
         for ring in self.fill.poll(now, yard, out) {

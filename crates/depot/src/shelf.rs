@@ -4,9 +4,9 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use keel_machine::{Action, Disk, Instant, Kept, Ticket, Write};
+use keel_machine::{Action, Disk, Instant, Kept, Notice, Ticket, Write};
 use keel_proof::content::ChunkId;
-use keel_proof::{Blob, Time};
+use keel_proof::{Blob, RingId, Time};
 
 /// A new chunk stays in memory for the members that are about to ask for it.
 const RECENT_FOR: Duration = Duration::from_secs(2);
@@ -22,12 +22,14 @@ pub struct Shelf {
     recent_bytes: usize,
     ticket: Ticket,
     sync_by: Option<Instant>,
+    /// Offered to the disk in the last poll. It keeps those that are pinned.
+    discarded: Vec<(RingId, ChunkId)>,
 }
 
 impl Shelf {
     pub fn new(disk: Arc<dyn Disk>) -> Self {
         let (recent, arrivals, ticket) = Default::default();
-        Self { disk, recent, arrivals, recent_bytes: 0, ticket, sync_by: None }
+        Self { disk, recent, arrivals, recent_bytes: 0, ticket, sync_by: None, discarded: Vec::new() }
     }
 
     pub fn kept(&self, id: &ChunkId) -> Option<Kept> {
@@ -59,6 +61,17 @@ impl Shelf {
             self.arrivals.push_back((now, id));
             self.sync_by.get_or_insert(now + SYNC_WITHIN);
         }
+    }
+
+    pub fn discard(&mut self, ring: RingId, id: ChunkId, time: Time, out: &mut Vec<Action>) {
+        out.push(Action::Write(Write::Discard(id, time)));
+        self.discarded.push((ring, id));
+    }
+
+    /// Call it first in a poll, when the last poll's discards have been carried out.
+    pub fn count_discards(&mut self, out: &mut Vec<Action>) {
+        let gone = self.discarded.drain(..).filter(|(_, id)| !self.disk.keeps(id));
+        out.extend(gone.map(|(ring, _)| Action::Notice(Notice::Rare(ring, "chunk collected"))));
     }
 
     pub fn sync(&mut self, out: &mut Vec<Action>) -> Ticket {
