@@ -1,0 +1,64 @@
+# Overload, pacing and TCP
+
+All the figures on separate machines here are single runs of `peak.toml`, 20 to 30 s long, on 24 virtual machines
+whose hosts took 3 to 36% of their time. They were good enough to find causes. `docs/benchmarks.md` has the results.
+
+## Honest leaders were being deposed
+
+**How we knew.** The first run on separate machines carried the peak, with an excess of 38 ms at the median, but the
+worst home's p99 was 293 ms and two leaders were replaced. The next three runs replaced 6, 7 and 5. On one machine short
+of cores, throughput fell to a tenth, and clients sent 160 MB/s for 20 MB/s of saves.
+
+**Wrong guess: hiccups.** We gave leaders a second of credit for being late ("Forgive a leader a little lateness").
+Five were still replaced. The logs then showed when: in the preload, which floods the rings. A leader put up to 80 MB in
+flight on cold connections. Members saw votes before blocks and fetched those blocks as well. Clients found their saves
+late and sent each to all seven members, who each forwarded it. Every remedy was more load.
+
+The credit also failed the simulator's attack tests, since whatever is forgiven an honest leader is a gift to a slow one:
+the searching leader's excess rose from 189 to 426 ms, and a censored save waited 2.4 s. So credit now covers only the
+requests beyond a user's guaranteed two.
+
+**What worked** was to make overload queue where users can take turns, and nowhere else.
+
+- The leader has a window of work in flight, which doubles while blocks return on time and halves when they are late.
+- Each member marks a few requests as guaranteed. The leader takes those first, and is always timed on them.
+- A client has a window of open updates for each ring. It narrows only when f+1 members say "busy".
+- A member does not fetch blocks while proposals are still arriving, and blames nobody while its own disk or clock stalls.
+
+After that no leader was replaced, in the preload or the run. The price is a slower flood: the preload took 20 s, not 9.
+On a quiet 32-core machine at full peak, where both versions were short of cores, the old one left over half the reads
+and over 1% of the saves unanswered and replaced 45 leaders. The new one replaced 2, and its p99 for plain reads was
+173 ms, but its slowest saves took 10 s.
+
+## BBR stops for breath
+
+Timing each proposal's arrival showed a p99 of 10 to 30 ms, and then every few seconds one link at 250 to 390 ms. BBR, the
+kernel's default there, cuts a connection to four packets in flight for 200 ms every ten seconds, to measure the round trip.
+We infer that this was the cause, from the size and the spacing. With Reno the worst was about 110 ms, and usually under 40.
+
+Reno is the worse choice on a path that loses packets, which ours did not, so the operator can override it. We did not try
+CUBIC: an unprivileged process could not select it there.
+
+## Spacing
+
+A block, a sync and a signature each cost the same however little they hold, and every member, secondary and lab checks
+each signature. With a fixed 5 ms between blocks and 2 ms between signatures, the cluster and its load took 25 cores
+at 60% of the peak.
+
+The spacing now follows the number of busy rings, so that a server's total stays about level: 3 ms between blocks with one,
+10 ms with seven. Syncs are spaced, rather than signatures, so there is one sync for each signature. Fresh reads' rounds fall
+on the same ticks in all rings, and a busy thread naps for up to a millisecond, so that nobody has to wake it.
+
+| one crowded machine, 60% of peak, one run each | cores | writes a second | excess: median, worst p99 |
+|---|---|---|---|
+| fixed spacing | 25.6 | 24,800 | 64, 192 ms |
+| by load | 23.0 | 16,100 | 38, 92 ms |
+
+Twice that spacing saved no more CPU at full peak (28.1 cores against 28.6, with data in memory) and cost 14 ms.
+That variant was two constants, and was not committed.
+
+## Not worth it
+
+- The AVX-512 back end of the curve library: 42 µs a signature against 46. Keeping keys parsed gained as much, with no
+  special build.
+- Optimising across crates: no gain that we could see in the one pair of runs that had it.
