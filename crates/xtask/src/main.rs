@@ -38,6 +38,9 @@ fn main() -> anyhow::Result<()> {
         Task::Check => {
             cargo("fmt --all --check", &[])?;
             cargo("clippy --workspace --all-targets --locked -- -D warnings", &[])?;
+            cargo("test --workspace --locked --no-run", &[])?;
+            // Or the tests' servers would sync behind the gigabytes that the build has just written.
+            run(&mut Command::new("sync"))?;
             cargo("test --workspace --locked --no-fail-fast", &[])?;
             s3::test(&[])
         }

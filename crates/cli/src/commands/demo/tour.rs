@@ -2,6 +2,8 @@
 
 use std::path::Path;
 
+use std::time::Duration;
+
 use anyhow::{Context, Result};
 use keel_client::{Certified, HOME_VARIABLE, Pick, Recency, User, WHOLE};
 use keel_proof::catalog::{self, Record};
@@ -18,10 +20,13 @@ const TEXT: &str = "Hello from Keel.\n";
 /// Where the file is read back.
 const FAR_SITE: &str = "tokyo";
 
+/// Sixteen servers are founding their folders on one disk, which may be slow or busy.
+const PATIENCE: Duration = Duration::from_secs(90);
+
 /// Makes the user and the project, saves a file and reads it back. Tells what happened.
 pub async fn take(demo: &Demo) -> Result<String> {
     let directory = demo.profile.directory();
-    let user = demo.profile.connect()?;
+    let user = demo.profile.connect()?.with_patience(PATIENCE);
     enrol(demo, &user).await.context("cannot enrol the demo's user")?;
     let project = user.create_project(PROJECT, user.client().site(), FAULTS).await;
     let key = Key::new(project.context("cannot create the demo's project")?.id, PATH);
@@ -29,7 +34,7 @@ pub async fn take(demo: &Demo) -> Result<String> {
     demo.profile.remember(&user)?;
 
     let far = directory.site_named(FAR_SITE).context("the cluster has lost a site")?;
-    let colleague = demo.profile.clone().at(far).connect()?;
+    let colleague = demo.profile.clone().at(far).connect()?.with_patience(PATIENCE);
     let file =
         colleague.read(&key, Pick::Latest, WHOLE, Recency::Fresh).await.context("cannot read it back")?;
 
