@@ -2,7 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use super::open::{Cut, Open, Reached, Slot, Tree};
+use super::open::{Cut, Open, Reached, Tree, Value};
 use super::{Cursor, Link, Map, MissingNode, NodeSource};
 use crate::encode;
 
@@ -27,17 +27,14 @@ impl Editor {
             Reached::Sealed(link) => {
                 Cursor::new(Some(link.clone())).find(&mut nodes, section)?.and_then(|item| item.link())
             }
-            Reached::Slot(slot) => {
-                match slot.and_then(|slot| slot.child.as_ref()).map(|tree| tree.reach(key)) {
-                    Some(Reached::Sealed(link)) => Some(link.clone()),
-                    Some(Reached::Slot(Some(slot))) => {
-                        return borsh::from_slice(slot.value())
-                            .map_err(|_| MissingNode(self.base.root()))
-                            .map(Some);
-                    }
-                    Some(Reached::Slot(None)) | None => None,
+            Reached::Child(tree) => match tree.reach(key) {
+                Reached::Sealed(link) => Some(link.clone()),
+                Reached::Value(value) => {
+                    return borsh::from_slice(value).map_err(|_| MissingNode(self.base.root())).map(Some);
                 }
-            }
+                Reached::Absent | Reached::Child(_) => None,
+            },
+            Reached::Absent | Reached::Value(_) => None,
         };
         Cursor::new(rest).find(&mut nodes, key)?.map(|item| item.decode()).transpose()
     }
@@ -52,9 +49,9 @@ impl Editor {
         assert!(!section.is_empty(), "a section needs a name");
         let nodes = &*self.base.nodes;
         if let Some(tree) = self.sections.nested(nodes, section)? {
-            return tree.insert(nodes, Slot::of_value(key, &encode(value)));
+            return tree.insert(nodes, key, Value::Bytes(&encode(value)));
         }
-        self.sections.insert(nodes, Slot::of_child(section, Open::default()))?;
+        self.sections.insert(nodes, section, Value::Child(Open::default()))?;
         self.insert(section, key, value)
     }
 

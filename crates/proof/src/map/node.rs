@@ -13,8 +13,6 @@ use std::ops::Range;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, PoisonError, RwLock};
 
-use bytes::Bytes;
-
 use super::Link;
 use crate::{Blob, Hash, Invalid};
 
@@ -117,10 +115,6 @@ impl Node {
         key_and_value(&self.bytes[self.span(index)]).1
     }
 
-    pub(super) fn entry(&self, index: usize) -> Bytes {
-        self.bytes.0.slice(self.span(index))
-    }
-
     /// `None` in a node that holds values.
     pub(super) fn link(&self, index: usize) -> Option<Link> {
         let hash = self.child_hash(index)?;
@@ -136,7 +130,7 @@ impl Node {
         self.value(index).try_into().ok().filter(|_| self.section().is_empty()).map(Hash)
     }
 
-    fn span(&self, index: usize) -> Range<usize> {
+    pub(super) fn span(&self, index: usize) -> Range<usize> {
         self.offsets[index] as usize..self.offsets[index + 1] as usize
     }
 }
@@ -172,9 +166,12 @@ pub(super) fn key_and_value(entry: &[u8]) -> (&[u8], &[u8]) {
     rest.split_at(lengths(head).0)
 }
 
-pub(super) fn encode_entry(key: &[u8], value: &[u8]) -> Bytes {
+/// Gives where the entry is.
+pub(super) fn append_entry(bytes: &mut Vec<u8>, key: &[u8], value: &[u8]) -> Range<usize> {
     let length = |part: &[u8]| u16::try_from(part.len()).expect("the rules bound sizes").to_le_bytes();
-    [&length(key), &length(value), key, value].concat().into()
+    let start = bytes.len();
+    [&length(key), &length(value), key, value].iter().for_each(|part| bytes.extend_from_slice(part));
+    start..bytes.len()
 }
 
 /// Where `key` belongs among `len` sorted keys: in a leaf, the first that is not less; in a branch, the

@@ -3,16 +3,20 @@
 //! A full node splits in half. Nodes are never merged, only dropped when empty: a tree then stays as
 //! shallow as its insertions made it, and a removal touches one path.
 
-use std::sync::Arc;
+use std::ops::Range;
 
-use bytes::Bytes;
-
-use super::node::{encode_entry, key_and_value, place};
+use super::node::{append_entry, key_and_value, place};
 use super::{FANOUT, Link, MissingNode, Node, NodeSource};
 use crate::Hash;
 
 /// A leaf splits past this size, since every proof carries a whole one.
 const LEAF_BYTES: usize = 2048;
+
+/// Room for an entry or two, so that most copies are never moved.
+const SPARE_BYTES: usize = 256;
+
+/// The right half of a node that split, and the least key that it may hold.
+type Sibling = (Vec<u8>, Open);
 
 /// A tree or subtree under change.
 pub(super) enum Tree {
@@ -23,39 +27,33 @@ pub(super) enum Tree {
 #[derive(Default)]
 pub(super) struct Open {
     level: u8,
+    /// The node as it was copied, and then each entry that was added.
+    bytes: Vec<u8>,
     slots: Vec<Slot>,
 }
 
-pub(super) struct Slot {
-    /// As it is encoded in a node. The hash in it is out of date while the child is open.
-    entry: Bytes,
+struct Slot {
+    /// Where it is among the node's bytes. The hash in it is out of date while the child is open.
+    entry: Range<usize>,
     /// `None` for a value.
-    pub(super) child: Option<Tree>,
+    child: Option<Tree>,
+}
+
+/// What a key is set to.
+pub(super) enum Value<'a> {
+    Bytes(&'a [u8]),
+    Child(Open),
 }
 
 /// Where a search among open nodes ends.
 pub(super) enum Reached<'a> {
-    Slot(Option<&'a Slot>),
+    Absent,
+    Value(&'a [u8]),
+    Child(&'a Tree),
     Sealed(&'a Link),
 }
 
 impl Slot {
-    pub(super) fn of_value(key: &[u8], value: &[u8]) -> Self {
-        Self { entry: encode_entry(key, value), child: None }
-    }
-
-    pub(super) fn of_child(key: &[u8], child: Open) -> Self {
-        Self { entry: encode_entry(key, &Hash::default().0), child: Some(Tree::Open(child)) }
-    }
-
-    fn key(&self) -> &[u8] {
-        key_and_value(&self.entry).0
-    }
-
-    pub(super) fn value(&self) -> &[u8] {
-        key_and_value(&self.entry).1
-    }
-
     fn below(&mut self) -> &mut Tree {
         self.child.as_mut().expect("a branch holds children")
     }
@@ -63,12 +61,16 @@ impl Slot {
 
 impl Tree {
     pub(super) fn reach(&self, key: &[u8]) -> Reached<'_> {
-        match self {
-            Self::Sealed(link) => Reached::Sealed(link),
-            Self::Open(node) => match node.slots.get(node.place(key)) {
-                Some(Slot { child: Some(child), .. }) if node.level > 0 => child.reach(key),
-                slot => Reached::Slot(slot.filter(|slot| slot.key() == key)),
-            },
+        let node = match self {
+            Self::Sealed(link) => return Reached::Sealed(link),
+            Self::Open(node) => node,
+        };
+        let index = node.place(key);
+        match node.slots.get(index).and_then(|slot| slot.child.as_ref()) {
+            Some(child) if node.level > 0 => child.reach(key),
+            _ if !node.holds(index, key) => Reached::Absent,
+            Some(child) => Reached::Child(child),
+            None => Reached::Value(key_and_value(node.entry(index)).1),
         }
     }
 
@@ -83,14 +85,20 @@ impl Tree {
         if node.level > 0 {
             return node.slots[index].below().nested(nodes, key);
         }
-        Ok(node.slots.get_mut(index).filter(|slot| slot.key() == key).and_then(|slot| slot.child.as_mut()))
+        Ok(if node.holds(index, key) { node.slots[index].child.as_mut() } else { None })
     }
 
-    pub(super) fn insert(&mut self, nodes: &dyn NodeSource, slot: Slot) -> Result<(), MissingNode> {
+    pub(super) fn insert(
+        &mut self,
+        nodes: &dyn NodeSource,
+        key: &[u8],
+        value: Value,
+    ) -> Result<(), MissingNode> {
         let root = self.open(nodes)?;
-        if let Some(right) = root.insert(nodes, slot)? {
+        if let Some((separator, right)) = root.insert(nodes, key, value)? {
             let left = std::mem::take(root);
-            *root = Open { level: left.level + 1, slots: vec![Slot::of_child(&[], left), right] };
+            root.level = left.level + 1;
+            root.slots = vec![root.slot(&[], Value::Child(left)), root.slot(&separator, Value::Child(right))];
         }
         Ok(())
     }
@@ -110,27 +118,32 @@ impl Tree {
     /// Hashes the open nodes, children first, and numbers them on from `serial`. `section` is empty for
     /// the table of sections.
     pub(super) fn seal(self, section: &[u8], serial: &mut u64) -> Link {
-        let Open { level, mut slots } = match self {
+        let Open { level, mut bytes, mut slots } = match self {
             Self::Sealed(link) => return link,
             Self::Open(node) => node,
         };
         let mut held = Vec::with_capacity(if level == 0 && !section.is_empty() { 0 } else { slots.len() });
         for slot in &mut slots {
             let Some(child) = slot.child.take() else { continue };
-            let link = child.seal(if level == 0 { slot.key() } else { section }, serial);
-            if slot.value() != link.hash.0 {
-                slot.entry = encode_entry(slot.key(), &link.hash.0);
-            }
+            let entry = &mut bytes[slot.entry.clone()];
+            let link = child.seal(if level == 0 { key_and_value(entry).0 } else { section }, serial);
+            *entry.last_chunk_mut().expect("the entry ends in a hash") = link.hash.0;
             held.push(link.held);
         }
         *serial += 1;
         let section = if level == 0 { section } else { &[] };
-        Link::to(Node::new(level, *serial, section, slots.iter().map(|slot| &*slot.entry), held))
+        Link::to(Node::new(
+            level,
+            *serial,
+            section,
+            slots.iter().map(|slot| &bytes[slot.entry.clone()]),
+            held,
+        ))
     }
 
     fn open(&mut self, nodes: &dyn NodeSource) -> Result<&mut Open, MissingNode> {
         if let Self::Sealed(link) = self {
-            *self = Self::Open(Open::copy_of(&link.load(nodes)?));
+            *self = Self::Open(Open::copy_of(&*link.load(nodes)?));
         }
         let Self::Open(node) = self else { unreachable!("it was just opened") };
         Ok(node)
@@ -144,34 +157,62 @@ pub(super) enum Cut {
 }
 
 impl Open {
-    fn copy_of(node: &Arc<Node>) -> Self {
+    fn copy_of(node: &Node) -> Self {
         let (mut hashes, mut held) = (node.children(), node.held().into_iter());
         let mut slots = Vec::with_capacity(node.len() + 1);
         slots.extend((0..node.len()).map(|index| Slot {
-            entry: node.entry(index),
+            entry: node.span(index),
             child: hashes.next().map(|hash| Tree::Sealed(Link { hash, held: held.next().flatten() })),
         }));
-        Self { level: node.level(), slots }
+        let mut bytes = Vec::with_capacity(node.bytes().len() + SPARE_BYTES);
+        bytes.extend_from_slice(node.bytes());
+        Self { level: node.level(), bytes, slots }
+    }
+
+    /// Adds an entry's bytes. The caller finds it a place.
+    fn slot(&mut self, key: &[u8], value: Value) -> Slot {
+        let (value, child) = match value {
+            Value::Bytes(value) => (value, None),
+            Value::Child(child) => (&[0; size_of::<Hash>()][..], Some(Tree::Open(child))),
+        };
+        Slot { entry: append_entry(&mut self.bytes, key, value), child }
+    }
+
+    fn entry(&self, index: usize) -> &[u8] {
+        &self.bytes[self.slots[index].entry.clone()]
+    }
+
+    fn key(&self, index: usize) -> &[u8] {
+        key_and_value(self.entry(index)).0
     }
 
     fn place(&self, key: &[u8]) -> usize {
-        place(self.level, self.slots.len(), |at| self.slots[at].key(), key)
+        place(self.level, self.slots.len(), |at| self.key(at), key)
     }
 
     fn holds(&self, index: usize, key: &[u8]) -> bool {
-        self.slots.get(index).is_some_and(|slot| slot.key() == key)
+        index < self.slots.len() && self.key(index) == key
     }
 
     /// Gives the new right sibling if this node had to split.
-    fn insert(&mut self, nodes: &dyn NodeSource, slot: Slot) -> Result<Option<Slot>, MissingNode> {
-        let index = self.place(slot.key());
+    fn insert(
+        &mut self,
+        nodes: &dyn NodeSource,
+        key: &[u8],
+        value: Value,
+    ) -> Result<Option<Sibling>, MissingNode> {
+        let index = self.place(key);
         if self.level > 0 {
-            if let Some(sibling) = self.slots[index].below().open(nodes)?.insert(nodes, slot)? {
-                self.slots.insert(index + 1, sibling);
+            if let Some((separator, right)) =
+                self.slots[index].below().open(nodes)?.insert(nodes, key, value)?
+            {
+                let slot = self.slot(&separator, Value::Child(right));
+                self.slots.insert(index + 1, slot);
             }
-        } else if self.holds(index, slot.key()) {
-            self.slots[index] = slot;
+        } else if self.holds(index, key) {
+            self.slots[index] = self.slot(key, value);
         } else {
+            let slot = self.slot(key, value);
             self.slots.insert(index, slot);
         }
         Ok(self.is_overfull().then(|| self.split()))
@@ -182,13 +223,19 @@ impl Open {
         self.slots.len() > FANOUT || (self.level == 0 && self.slots.len() > 1 && bytes() > LEAF_BYTES)
     }
 
-    fn split(&mut self) -> Slot {
+    fn split(&mut self) -> Sibling {
         let middle = self.slots.len() / 2;
-        let (last, first) = (self.slots[middle - 1].key(), self.slots[middle].key());
+        let (last, first) = (self.key(middle - 1), self.key(middle));
         // Between leaves, the shortest key that tells them apart will do.
         let shared = last.iter().zip(first).take_while(|(a, b)| a == b).count();
         let separator = if self.level == 0 { &first[..=shared] } else { first }.to_vec();
-        Slot::of_child(&separator, Self { level: self.level, slots: self.slots.split_off(middle) })
+        let mut right = Self { level: self.level, bytes: Vec::new(), slots: self.slots.split_off(middle) };
+        for slot in &mut right.slots {
+            let start = right.bytes.len();
+            right.bytes.extend_from_slice(&self.bytes[slot.entry.clone()]);
+            slot.entry = start..right.bytes.len();
+        }
+        (separator, right)
     }
 
     fn remove(&mut self, nodes: &dyn NodeSource, key: &[u8], cut: Cut) -> Result<(), MissingNode> {
