@@ -32,8 +32,20 @@ impl Verifier {
         nonce: Hash,
         attestation: &Attestation,
     ) -> Result<(), Invalid> {
-        let statement = committee.statement(Claim::Fresh { nonce, position: attestation.position });
-        self.seal(&committee.member(attestation.server)?.voting, &statement, &attestation.seal)
+        self.attestations(committee, nonce, std::slice::from_ref(attestation))
+    }
+
+    pub fn attestations(
+        &self,
+        committee: &Committee,
+        nonce: Hash,
+        attestations: &[Attestation],
+    ) -> Result<(), Invalid> {
+        let claim = |Attestation { server, position, seal }: &Attestation| {
+            let statement = committee.statement(Claim::Fresh { nonce, position: *position });
+            Ok(seal.claim(committee.member(*server)?.voting, &statement.digest()))
+        };
+        self.signatures(attestations.iter().map(claim).collect::<Result<_, Invalid>>()?)
     }
 
     /// `committee` is the one that `certificate` was verified against.
@@ -52,10 +64,6 @@ impl Verifier {
         if freshness.attestations.iter().any(|attestation| attestation.position > certificate.position()) {
             return Err(Invalid::NotFresh);
         }
-        let root = freshness.path.root(nonce);
-        freshness
-            .attestations
-            .iter()
-            .try_for_each(|attestation| self.attestation(committee, root, attestation))
+        self.attestations(committee, freshness.path.root(nonce), &freshness.attestations)
     }
 }

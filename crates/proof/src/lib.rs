@@ -36,6 +36,7 @@ mod request;
 mod seal;
 mod statement;
 mod time;
+mod together;
 mod verifier;
 mod version;
 mod voucher;

@@ -69,11 +69,11 @@ impl Verifier {
         check_belongs(&quorum.head, committee)?;
         committee.check_signers(quorum.votes.iter().map(|(server, _)| *server))?;
         self.once(Hash::of("keel/memo/quorum", &(&committee.members, &quorum)), || {
-            let statement = committee.statement(Claim::Vote(quorum.phase, quorum.ballot()));
-            let check = |(server, seal): &(ServerId, Seal)| {
-                self.seal(&committee.member(*server)?.voting, &statement, seal)
+            let digest = committee.statement(Claim::Vote(quorum.phase, quorum.ballot())).digest();
+            let claim = |(server, seal): &(ServerId, Seal)| {
+                Ok(seal.claim(committee.member(*server)?.voting, &digest))
             };
-            quorum.votes.iter().try_for_each(check)
+            self.signatures(quorum.votes.iter().map(claim).collect::<Result<_, Invalid>>()?)
         })?;
         Ok(Verified(quorum))
     }

@@ -238,4 +238,11 @@ impl Verifier {
         self.signature(&request.author, &key.id.0, &signed.signature)?;
         Ok(Verified(key))
     }
+
+    /// Checks these entries' signatures together, so that [`Self::request`] finds them in memory.
+    pub fn foresee(&self, entries: &[Entry]) -> Result<(), Invalid> {
+        let claim =
+            |Entry { signed, .. }: &Entry| (signed.request.author, signed.request.id().0, signed.signature);
+        self.signatures(entries.iter().map(claim).collect())
+    }
 }

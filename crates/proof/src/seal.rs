@@ -7,6 +7,7 @@ use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use crate::together::Signed;
 use crate::{Hash, Invalid, PublicKey, SecretKey, Signature, Statement, Verifier};
 
 /// Allows 16 million leaves.
@@ -79,6 +80,11 @@ impl Seal {
     /// Seals one statement by itself.
     pub fn alone(key: &SecretKey, statement: &Statement) -> Self {
         Self { path: MerklePath::default(), signature: key.sign(&leaf(&statement.digest())) }
+    }
+
+    /// What must be so, if this is that key's seal on the statement with this digest.
+    pub(crate) fn claim(&self, key: PublicKey, statement: &Hash) -> Signed {
+        (key, self.path.root(statement), self.signature)
     }
 }
 

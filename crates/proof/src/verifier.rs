@@ -9,6 +9,7 @@ use std::{ops::Deref, sync::Arc};
 use quick_cache::sync::Cache;
 
 use crate::keys::ParsedKey;
+use crate::together::{Signed, all_signed};
 use crate::{Epoch, Hash, PublicKey, RingId, SecretKey, ServerId, Signature};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -81,6 +82,22 @@ impl Verifier {
             let key = self.keys.get_or_insert_with(key, || key.parse().ok_or(Invalid::Signature))?;
             key.signed(digest, signature).then_some(()).ok_or(Invalid::Signature)
         })
+    }
+
+    /// As [`Self::signature`] on each, for less work. It does not say which one is bad.
+    pub(crate) fn signatures(&self, mut claims: Vec<Signed>) -> Result<(), Invalid> {
+        claims.retain(|(key, digest, signature)| self.good.get(&subject(key, digest, signature)).is_none());
+        match &claims[..] {
+            [] => {}
+            [(key, digest, signature)] => self.signature(key, digest, signature)?,
+            several if all_signed(several) => {
+                for (key, digest, signature) in several {
+                    self.good.insert(subject(key, digest, signature), ());
+                }
+            }
+            _ => return Err(Invalid::Signature),
+        }
+        Ok(())
     }
 
     /// Signs, and remembers the signature as good: a member's own vote is in most quorums that it checks.

@@ -8,19 +8,21 @@ use std::sync::Arc;
 use keel_machine::{Link, Part, Peer};
 use keel_net::Inbox;
 use keel_proof::limits::BATCH_ENTRIES;
-use keel_proof::{ClusterId, Entry, Verifier};
+use keel_proof::{Entry, Verifier};
 use keel_wire::Message;
 use keel_wire::ring::{ToMember, ToRing};
 use tokio::task::coop::consume_budget;
 
 use crate::mailbox::Mailboxes;
 
-/// A check takes some 50 µs. Charging it as this many of tokio's 128 steps a turn makes a busy
+/// A check takes 20 to 50 µs. Charging it as this many of tokio's 128 steps a turn makes a busy
 /// connection give way to the others about every half millisecond.
-const STEPS_PER_CHECK: usize = 12;
+const STEPS_PER_CHECK: usize = 8;
+
+/// Checking more signatures together than this saves little, and holds the thread longer.
+const TOGETHER: usize = 16;
 
 pub(crate) struct Intake {
-    pub cluster: ClusterId,
     pub verifier: Verifier,
     pub mailboxes: Arc<Mailboxes>,
 }
@@ -28,11 +30,11 @@ pub(crate) struct Intake {
 impl Inbox for Intake {
     async fn deliver(&self, from: Peer, message: Message, bytes: usize) {
         let Some(mailbox) = Part::of(&message).and_then(|part| self.mailboxes.get(part)) else { return };
-        for entry in entries(from, &message).iter().take(BATCH_ENTRIES) {
-            if self.verifier.request(self.cluster, &entry.signed).is_err() {
+        for entries in entries(from, &message).chunks(TOGETHER).take(BATCH_ENTRIES / TOGETHER) {
+            if self.verifier.foresee(entries).is_err() {
                 break;
             }
-            for _ in 0..STEPS_PER_CHECK {
+            for _ in 0..STEPS_PER_CHECK * entries.len() {
                 consume_budget().await;
             }
         }

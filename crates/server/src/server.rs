@@ -76,8 +76,7 @@ impl Server {
         drop(entered);
 
         let counters = Counters::new(Arc::clone(&network));
-        let intake =
-            Intake { cluster: directory.cluster, verifier: verifier.clone(), mailboxes: mailboxes.clone() };
+        let intake = Intake { verifier: verifier.clone(), mailboxes: mailboxes.clone() };
         let context = Context {
             me: me.id,
             identity,

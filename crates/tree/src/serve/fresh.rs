@@ -133,12 +133,15 @@ impl Round {
             if met.clone().count() < committee.quorum() {
                 return None;
             }
-            let chosen = met.take(committee.quorum()).map(|(_, attestation)| attestation);
+            let chosen: Vec<_> =
+                met.take(committee.quorum()).map(|(_, attestation)| attestation.clone()).collect();
             let verifier = &turn.place.context.verifier;
-            let forged = chosen.clone().find_map(|attestation| {
-                Some((attestation.server, verifier.attestation(committee, self.root, attestation).err()?))
+            let forged = verifier.attestations(committee, self.root, &chosen).err().and_then(|_| {
+                chosen.iter().find_map(|attestation| {
+                    Some((attestation.server, verifier.attestation(committee, self.root, attestation).err()?))
+                })
             });
-            let Some((liar, why)) = forged else { return Some(chosen.cloned().collect()) };
+            let Some((liar, why)) = forged else { return Some(chosen) };
             turn.blame(liar, why);
             self.heard.remove(&liar);
         }
