@@ -1,5 +1,6 @@
-//! The wall clock, and a sleep that is finer than tokio's, which ends up to 2 ms late.
+//! The wall clock, a sleep that is finer than tokio's, which ends up to 2 ms late, and a busy thread's rest.
 
+use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::sync::{Arc, LazyLock};
 use std::time::{Duration, Instant, UNIX_EPOCH};
@@ -9,7 +10,7 @@ use parking_lot::{Condvar, Mutex};
 use tokio::sync::oneshot;
 
 /// Sleeps that end within one tick share a wake-up, so the cost does not grow with their number.
-const TICK_MICROS: u64 = 250;
+const TICK: Duration = Duration::from_micros(500);
 
 static ALARMS: LazyLock<Arc<Alarms>> = LazyLock::new(|| {
     let alarms =
@@ -30,6 +31,24 @@ pub async fn sleep_until(due: Instant) {
     }
 }
 
+/// For a runtime's `on_thread_park`. Waking a thread costs more than a small frame does. So a thread that runs
+/// out of work twice within one `cycle` sleeps to the cycle's end, where nobody has to wake it, and then takes
+/// all that has gathered. A quiet thread never rests.
+pub fn rest(cycle: Duration) {
+    thread_local! {
+        /// When the thread last ran out of work, and whether it rested then.
+        static LAST: Cell<Option<(Instant, bool)>> = const { Cell::new(None) };
+    }
+    let now = Instant::now();
+    // Work from other threads keeps tokio from looking at the sockets, so it gets a turn between rests.
+    let rests = LAST.get().is_some_and(|(last, rested)| !rested && now - last < cycle);
+    if rests {
+        std::thread::sleep(ALARMS.tick_after(now, cycle) - now);
+        ALARMS.ring_due();
+    }
+    LAST.set(Some((now, rests)));
+}
+
 struct Alarms {
     origin: Instant,
     waiting: Mutex<BTreeMap<Instant, Vec<oneshot::Sender<()>>>>,
@@ -37,9 +56,14 @@ struct Alarms {
 }
 
 impl Alarms {
+    fn tick_after(&self, moment: Instant, tick: Duration) -> Instant {
+        let tick = tick.as_micros() as u64;
+        let ticks = moment.saturating_duration_since(self.origin).as_micros() as u64 / tick + 1;
+        self.origin + Duration::from_micros(ticks * tick)
+    }
+
     fn set(&self, due: Instant) -> oneshot::Receiver<()> {
-        let ticks = due.saturating_duration_since(self.origin).as_micros() as u64 / TICK_MICROS + 1;
-        let tick = self.origin + Duration::from_micros(ticks * TICK_MICROS);
+        let tick = self.tick_after(due, TICK);
         let (sender, receiver) = oneshot::channel();
         let mut waiting = self.waiting.lock();
         if waiting.first_key_value().is_none_or(|(first, _)| tick < *first) {
@@ -51,23 +75,21 @@ impl Alarms {
 
     fn ring(&self) {
         loop {
-            for sleeper in self.next_due() {
-                let _ = sleeper.send(());
+            self.ring_due();
+            let mut waiting = self.waiting.lock();
+            match waiting.first_key_value() {
+                Some((&tick, _)) => drop(self.sooner.wait_until(&mut waiting, tick)),
+                None => self.sooner.wait(&mut waiting),
             }
         }
     }
 
-    fn next_due(&self) -> Vec<oneshot::Sender<()>> {
-        let mut waiting = self.waiting.lock();
-        loop {
-            match waiting.first_entry() {
-                Some(first) if *first.key() <= Instant::now() => return first.remove(),
-                Some(first) => {
-                    let tick = *first.key();
-                    self.sooner.wait_until(&mut waiting, tick);
-                }
-                None => self.sooner.wait(&mut waiting),
-            }
+    fn ring_due(&self) {
+        let now = Instant::now();
+        let next =
+            || self.waiting.lock().first_entry().filter(|first| *first.key() <= now).map(|it| it.remove());
+        for sleeper in std::iter::from_fn(next).flatten() {
+            let _ = sleeper.send(());
         }
     }
 }

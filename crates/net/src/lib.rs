@@ -24,7 +24,7 @@ mod tls;
 mod wan;
 
 pub use accept::Inbox;
-pub use clock::{now, sleep_until};
+pub use clock::{now, rest, sleep_until};
 pub use dial::LinkEvent;
 pub use endpoint::{Endpoint, Meter, entropy, random_key};
 pub use error::LinkError;

@@ -57,7 +57,7 @@ impl Server {
         let (stop, fatal) = mpsc::channel();
         report_panics(stop.clone());
 
-        let runtime = network_runtime(config.network_threads(me.role))?;
+        let runtime = network_runtime(config.network_threads(me.role), me.role)?;
         let entered = runtime.enter();
         survive_file_size_limit();
 
@@ -192,9 +192,12 @@ fn completions(mailboxes: Arc<Mailboxes>, stop: mpsc::Sender<Error>) -> impl Fn(
     }
 }
 
-fn network_runtime(threads: usize) -> Result<Runtime, Error> {
+fn network_runtime(threads: usize, role: Role) -> Result<Runtime, Error> {
     let mut builder = runtime::Builder::new_multi_thread();
     // Sockets are looked at after every few tasks, since one task's turn can take half a millisecond.
     builder.worker_threads(threads).thread_name(NETWORK_THREAD).event_interval(7).global_queue_interval(3);
+    // A save crosses a primary's network some eight times, and a read crosses a secondary's twice.
+    let cycle = Duration::from_micros(if role == Role::Primary { 250 } else { 500 });
+    builder.on_thread_park(move || keel_net::rest(cycle));
     builder.enable_all().build().map_err(Error::Thread)
 }
