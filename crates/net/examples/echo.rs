@@ -1,6 +1,6 @@
 //! Times echoes over eight links on loopback, through the delay line that the lab uses.
 //!
-//! `cargo run --release -p keel-net --example echo -- ECHOES_PER_S ONE_WAY_MS SECONDS`
+//! `cargo run --release -p keel-net --example echo -- ECHOES_PER_S ONE_WAY_MS SECONDS [CYCLE_MICROS]`
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -34,13 +34,17 @@ impl Wan for Fixed {
     }
 }
 
-#[tokio::main(worker_threads = 2)]
-async fn main() -> Result<(), Box<dyn std::error::Error>> {
+fn main() -> Result<(), Box<dyn std::error::Error>> {
     let numbers: Vec<u64> = std::env::args().skip(1).map(|word| word.parse()).collect::<Result<_, _>>()?;
-    let [rate, one_way_ms, seconds] = numbers[..] else {
-        Err("usage: echo ECHOES_PER_S ONE_WAY_MS SECONDS")?
+    let [rate, one_way_ms, seconds, ref cycle @ ..] = numbers[..] else {
+        Err("usage: echo ECHOES_PER_S ONE_WAY_MS SECONDS [CYCLE_MICROS]")?
     };
     let one_way = Duration::from_millis(one_way_ms);
+    let cycle = Duration::from_micros(cycle.first().copied().unwrap_or(0));
+    let mut runtime = tokio::runtime::Builder::new_multi_thread();
+    let runtime =
+        runtime.worker_threads(2).on_thread_park(move || keel_net::rest(cycle)).enable_all().build()?;
+    let _entered = runtime.enter();
 
     let (listener, identity) = (keel_net::listen("127.0.0.1:0")?, random_key());
     let directory = Arc::new(directory(&identity, listener.local_addr()?.to_string()));
