@@ -6,6 +6,7 @@
 //! - `world` is a cluster, and all that can be done to it. Scenario tests script a [`Sim`].
 //! - `check` has a checker for each promise.
 //! - `storm` draws a cluster, a load and faults from a seed.
+//! - `trial` measures what one fault costs a steady load.
 //!
 //! ```
 //! use keel_proof::{Condition, Outcome, RingId, VersionNumber};
@@ -24,6 +25,7 @@ mod dice;
 mod history;
 mod shape;
 mod storm;
+pub mod trial;
 mod world;
 
 pub use batch::{Summary, batch};

@@ -4,8 +4,8 @@ use std::num::NonZero;
 use std::process::ExitCode;
 use std::time::Instant;
 
-use clap::Parser;
-use keel_sim::{Detail, batch, storm};
+use clap::{Parser, Subcommand};
+use keel_sim::{Detail, batch, storm, trial};
 
 /// Runs simulated clusters through storms of faults, and checks every promise.
 #[derive(Parser)]
@@ -24,20 +24,62 @@ struct Arguments {
     #[arg(long, requires = "seed", default_value = "faults")]
     trace: Detail,
     /// By default, one for each core.
-    #[arg(long)]
+    #[arg(long, global = true)]
     threads: Option<NonZero<usize>>,
+    #[command(subcommand)]
+    measure: Option<Measure>,
+}
+
+#[derive(Subcommand)]
+enum Measure {
+    /// Hold each attack and fault to its bar, on the lab's round trips.
+    Trials {
+        /// Only the rows whose name contains one of these.
+        rows: Vec<String>,
+        /// Seeds take turns at the three farthest homes.
+        #[arg(long, default_value_t = 6)]
+        seeds: u64,
+        #[arg(long, default_value = "40")]
+        saves_per_s: NonZero<u32>,
+        /// Replay this one seed, and tell what happens in it.
+        #[arg(long, conflicts_with = "seeds")]
+        seed: Option<u64>,
+        #[arg(long, requires = "seed", default_value = "faults")]
+        trace: Detail,
+    },
+    /// Print the figures by which agreement engines are compared.
+    Comparison,
+}
+
+impl Measure {
+    fn run(self, threads: usize) -> bool {
+        let Self::Trials { rows: wanted, seeds, saves_per_s, seed, trace } = self else {
+            print!("{}", trial::comparison());
+            return true;
+        };
+        let mut rows = trial::rows();
+        rows.retain(|row| wanted.is_empty() || wanted.iter().any(|name| row.name.contains(name)));
+        let Some(seed) = seed else { return trial::table(&rows, saves_per_s.get(), 0..seeds, threads) };
+        rows.iter().all(|row| {
+            let figures = row.trial(saves_per_s.get(), seed).run(trace);
+            println!("{}: {figures:.1?}", row.name);
+            (row.bar)(&figures)
+        })
+    }
 }
 
 fn main() -> ExitCode {
-    let Arguments { seeds, from, seed, trace, threads } = Arguments::parse();
-    let clean = if let Some(seed) = seed {
+    let Arguments { seeds, from, seed, trace, threads, measure } = Arguments::parse();
+        let threads = threads.or(std::thread::available_parallelism().ok()).map_or(1, NonZero::get);
+    let clean = if let Some(measure) = measure {
+        measure.run(threads)
+    } else if let Some(seed) = seed {
         let report = storm(seed, trace);
         let verdict =
             report.verdict.as_ref().map_or_else(|broken| format!("BROKEN {broken}"), |()| "clean".into());
         println!("seed {seed}, {} updates, digest {:016x}: {verdict}", report.updates, report.digest);
         report.verdict.is_ok()
     } else {
-        let threads = threads.or(std::thread::available_parallelism().ok()).map_or(1, NonZero::get);
         let (began, seeds) = (Instant::now(), from..from.saturating_add(seeds));
         let summary =
             batch(seeds, threads, |seed, broken| println!("--seed {seed}: {:.400}", broken.to_string()));

@@ -25,6 +25,8 @@ pub struct Shape {
     pub spares: Vec<SiteId>,
     /// Primaries that run twice, in step, until they are split.
     pub twins: Vec<ServerId>,
+    /// From each site to each. By default they are drawn from 30 to 150 ms.
+    pub round_trips_ms: Option<Vec<Vec<u16>>>,
     pub sign_time: Duration,
     pub sync_time: Duration,
     /// A long one stands in for a ring with very many versions.
@@ -40,6 +42,7 @@ impl Shape {
             secondaries: vec![SiteId(0); 2],
             spares: Vec::new(),
             twins: Vec::new(),
+            round_trips_ms: None,
             sign_time: Duration::ZERO,
             sync_time: Duration::from_millis(1),
             census_tick: Duration::from_millis(50),
@@ -69,13 +72,16 @@ impl Shape {
         (0..=self.projects as u64).map(RingId).collect()
     }
 
-    /// Round trips are drawn from 30 to 150 ms.
     pub(crate) fn found(&self, dice: &mut Dice) -> Founding {
         let sites = self.sites() as u16;
+        let mut round_trip = |a: u16, b: u16| match &self.round_trips_ms {
+            Some(table) => table[usize::from(a)][usize::from(b)],
+            None => dice.within(30..151) as u16,
+        };
         let site = |id: u16| Site {
             id: SiteId(id),
             name: format!("site{id}"),
-            round_trips_ms: (0..id).map(|other| (SiteId(other), dice.within(30..151) as u16)).collect(),
+            round_trips_ms: (0..id).map(|other| (SiteId(other), round_trip(id, other))).collect(),
         };
         let servers: Vec<_> = self.servers().into_iter().map(|id| self.server(id)).collect();
         let member = |Server { id, site, identity, .. }: &Server| Member {

@@ -133,7 +133,7 @@ impl Prepared {
         Some(self.shared.bytes.clone()).filter(|bytes| !bytes.is_empty())
     }
 
-    pub(crate) fn update(&self) -> Update {
+    pub fn update(&self) -> Update {
         let entry = Entry { signed: self.shared.signed.clone(), receipts: self.receipts().clone() };
         Update { entry, content: self.request().inline_content().and(self.chunk()).unwrap_or_default() }
     }

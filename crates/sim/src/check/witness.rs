@@ -27,6 +27,8 @@ pub struct Witness {
     /// When each member last sent a vote, and last said that it was fit to.
     pub last_votes: BTreeMap<(ServerId, RingId), Duration>,
     pub last_fit: BTreeMap<(ServerId, RingId), Duration>,
+    /// When its pulses last showed a higher final head than the one before, and the height that they last showed.
+    pub last_rise: BTreeMap<(ServerId, RingId), (Duration, Height)>,
     finals: BTreeMap<(RingId, Height), Head>,
     /// Of every head that was proposed.
     parents: BTreeMap<Hash, Hash>,
@@ -49,6 +51,7 @@ impl Witness {
             seats: BTreeMap::new(),
             last_votes: BTreeMap::new(),
             last_fit: BTreeMap::new(),
+            last_rise: BTreeMap::new(),
             finals: BTreeMap::new(),
             parents: BTreeMap::new(),
             lineages,
@@ -93,6 +96,12 @@ impl Witness {
             }
             Message::Ring(ToRing::Pulse(rings)) => {
                 self.last_fit.extend(rings.iter().filter(|it| it.fit).map(|it| ((server, it.ring), now)));
+                for progress in rings {
+                    let (at, height) = self.last_rise.entry((server, progress.ring)).or_default();
+                    if std::mem::replace(height, progress.certified) < progress.certified {
+                        *at = now;
+                    }
+                }
                 return Ok(());
             }
             _ => return Ok(()),

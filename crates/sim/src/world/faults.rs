@@ -102,6 +102,11 @@ impl Sim {
         self.change(server, |host| host.process.iter_mut().for_each(|process| process.disk_lag = lag));
     }
 
+    /// Until each server is next started, its syncs take all of the shape's time, and not half to all of it.
+    pub fn make_syncs_exact(&mut self) {
+        self.hosts.iter_mut().flat_map(|host| &mut host.process).for_each(|process| process.exact_syncs = true);
+    }
+
     pub fn is_running(&self, server: ServerId) -> bool {
         self.hosts[server.0 as usize].process.is_some()
     }
@@ -206,6 +211,11 @@ impl Sim {
             Node::User(user) => Peer::Client(self.users[user].link),
         };
         self.send(Peer::Server(from), None, to, message);
+    }
+
+    /// Sends a message on a user's connection, behind its client's back.
+    pub fn pester(&mut self, user: usize, to: ServerId, message: Message) {
+        self.send(Peer::Client(self.users[user].link), None, Peer::Server(to), message);
     }
 
     /// Breaks all of a user's connections, and makes new ones.

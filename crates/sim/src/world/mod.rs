@@ -17,7 +17,7 @@ use std::time::Duration;
 
 use keel_client::Error;
 use keel_machine::{Action, Event, Input, Instant, Link, Notice, Now, Part, Peer, Snapshot};
-use keel_proof::{Block, Directory, Head, ProjectId, RingId, ServerId, SiteId, Verifier};
+use keel_proof::{Block, Directory, Head, Position, ProjectId, RingId, ServerId, SiteId, Verifier};
 use keel_wire::Message;
 
 pub use disk::Damage;
@@ -62,6 +62,8 @@ pub struct Sim {
     operator: Option<AtWork>,
     /// The leader of the newest view that each server has begun in each ring.
     leaders: BTreeMap<(RingId, ServerId), ServerId>,
+    /// Of each server's newest certificate in each ring.
+    finals: BTreeMap<(RingId, ServerId), Position>,
     suspects: Suspects,
     witness: Witness,
     violations: Vec<Violation>,
@@ -187,6 +189,7 @@ impl Sim {
     fn finalized(&mut self, server: ServerId, snapshot: &Snapshot, blocks: &[Arc<Block>]) {
         let (head, view) = (&snapshot.certificate.head, snapshot.certificate.view);
         let Head { ring, epoch, height, .. } = head;
+        self.finals.insert((*ring, server), snapshot.certificate.position());
         self.trace.mix(head.root);
         self.say(
             Detail::Calls,

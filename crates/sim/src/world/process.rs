@@ -41,6 +41,9 @@ pub enum Effect {
 pub struct Process {
     /// Each sync takes up to this much longer than the operator said.
     pub disk_lag: Duration,
+    pub exact_syncs: bool,
+    /// Of the vote log.
+    pub syncs: u64,
     context: Context,
     disk: SimulatedDisk,
     log: Log<MemoryFiles>,
@@ -97,6 +100,8 @@ impl Process {
         };
         Self {
             disk_lag: Duration::ZERO,
+            exact_syncs: false,
+            syncs: 0,
             threads: machines.into_iter().map(thread).collect(),
             context,
             disk,
@@ -202,8 +207,9 @@ impl Process {
             }
             self.log.write().expect("memory does not fail");
         }
-        let half = self.context.sync_time / 2;
-        out.push(Effect::Later(half + self.dice.up_to(half + self.disk_lag), Task::FinishCommit(*part)));
+        let spread = if self.exact_syncs { Duration::ZERO } else { self.context.sync_time / 2 };
+        let time = self.context.sync_time - spread + self.dice.up_to(spread + self.disk_lag);
+        out.push(Effect::Later(time, Task::FinishCommit(*part)));
     }
 
     fn finish_commit(&mut self, now: Now, at: usize, out: &mut Vec<Effect>) {
@@ -212,6 +218,7 @@ impl Process {
         writes.iter().for_each(|write| self.disk.harden(write));
         if *part == Part::Ring {
             self.log.sync().expect("memory does not fail");
+            self.syncs += 1;
         }
         for (ticket, snapshots) in checkpoints {
             self.checkpointer_free = self.checkpointer_free.max(now.instant) + self.dice.millis(1..400);

@@ -10,7 +10,7 @@ use keel_proof::KeyRange;
 use keel_proof::catalog::{Fact, Project, Record};
 use keel_proof::content::ChunkId;
 use keel_proof::{Answer, Command, Directory, Key, Op, Order, Outcome, ProjectId, Right, RingId, ServerId};
-use keel_proof::{SiteId, Verifier, VersionNumber};
+use keel_proof::{Position, SiteId, Verifier, VersionNumber};
 
 use super::agenda::Agenda;
 use super::host::{Host, Reach};
@@ -49,6 +49,7 @@ impl Sim {
             rare: BTreeMap::new(),
             agenda: Agenda::new(),
             leaders: BTreeMap::new(),
+            finals: BTreeMap::new(),
             suspects: Suspects::default(),
             violations: Vec::new(),
             trace: Trace::new(detail),
@@ -191,13 +192,24 @@ impl Sim {
         self.shape.primaries().into_iter().max_by_key(backers).expect("there are primaries")
     }
 
+    pub fn final_position(&self, server: ServerId, ring: RingId) -> Position {
+        self.finals.get(&(ring, server)).copied().unwrap_or_default()
+    }
+
+    /// How often the server has synced its vote log since it started.
+    pub fn syncs(&self, server: ServerId) -> u64 {
+        self.hosts[server.0 as usize].process.as_ref().map_or(0, |process| process.syncs)
+    }
+
     /// Whether the server has sent a vote in each of its rings since then. Under a lying leader, which may
-    /// keep its proposals from f members, it is enough to be fit to.
+    /// keep its proposals from f members, it is enough to be fit to, and to have kept up with it.
     pub fn has_voted_since(&self, server: ServerId, time: Duration) -> bool {
         self.rings().iter().filter(|ring| self.members(**ring).contains(&server)).all(|ring| {
             let lately = |last: &BTreeMap<_, Duration>| last.get(&(server, *ring)) >= Some(&time);
             lately(&self.witness.last_votes)
-                || lately(&self.witness.last_fit) && self.is_liar(self.leader(*ring))
+                || lately(&self.witness.last_fit)
+                    && self.is_liar(self.leader(*ring))
+                    && self.witness.last_rise.get(&(server, *ring)).is_some_and(|(at, _)| *at >= time)
         })
     }
 

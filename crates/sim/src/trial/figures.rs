@@ -1,0 +1,75 @@
+//! What the saves of a trial cost, in the terms of `lab/README.md`.
+
+use std::time::Duration;
+
+use keel_proof::SiteId;
+
+use super::RING;
+use crate::{Call, Sim};
+
+/// The time that the ring and the clients have to adapt to a fault.
+const ONSET: Duration = Duration::from_secs(3);
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Figures {
+    /// These two are the 99th percentile of the saves that began after the onset.
+    pub excess: Duration,
+    pub wait: Duration,
+    pub longest_wait: Duration,
+    /// The longest time in which a save waited and none was answered.
+    pub stall: Duration,
+    /// How long the home leader kept its place, if it lost it.
+    pub replaced: Option<Duration>,
+    /// Successors of the home leader that did nothing wrong, and gave way to some other.
+    pub honest_deposed: usize,
+    /// Whether the home leader leads at the end.
+    pub is_home: bool,
+}
+
+impl Figures {
+    pub(super) fn measure(self, sim: &Sim, began: Duration) -> Self {
+        let saves: Vec<_> = sim.history.calls.iter().filter(|call| ended(call) >= began).collect();
+        let settled = || saves.iter().filter(|call| call.began.at >= began + ONSET);
+        Self {
+            excess: p99(settled().map(|call| wait(call).saturating_sub(path(sim, call)))),
+            wait: p99(settled().map(|call| wait(call))),
+            longest_wait: saves.iter().map(|call| wait(call)).max().unwrap_or_default(),
+            stall: stall(&saves),
+            ..self
+        }
+    }
+}
+
+fn ended(call: &Call) -> Duration {
+    let Some((ended, Ok(_))) = &call.ended else { panic!("{call:?} got no answer") };
+    ended.at
+}
+
+fn wait(call: &Call) -> Duration {
+    ended(call) - call.began.at
+}
+
+/// What the network alone costs under the home leader.
+fn path(sim: &Sim, call: &Call) -> Duration {
+    let committee = &sim.directory.rings[&RING];
+    let site = SiteId((call.user % sim.shape.sites()) as u16);
+    sim.directory.save_time(committee, committee.members[0].site, site, committee.quorum())
+}
+
+fn p99(figures: impl Iterator<Item = Duration>) -> Duration {
+    let mut figures: Vec<_> = figures.collect();
+    figures.sort_unstable();
+    figures.get(figures.len() * 99 / 100).copied().unwrap_or_default()
+}
+
+fn stall(saves: &[&Call]) -> Duration {
+    let mut answers: Vec<_> = saves.iter().map(|call| ended(call)).collect();
+    answers.sort_unstable();
+    let unanswered_for = |call: &&Call| {
+        let earlier = answers.partition_point(|answer| *answer <= call.began.at);
+        let later = answers[earlier..].iter().take_while(|answer| **answer <= ended(call));
+        let gaps = later.scan(call.began.at, |last, answer| Some(*answer - std::mem::replace(last, *answer)));
+        gaps.max().unwrap_or_default()
+    };
+    saves.iter().map(unanswered_for).max().unwrap_or_default()
+}

@@ -1,0 +1,131 @@
+//! Trials: one fault, on the lab's round trips, under a steady load, held to a bar.
+//!
+//! Where a storm asks whether the answers are right, a trial asks what the fault costs. Processors and
+//! bandwidth are free here, so the figures are those of the protocol alone.
+
+mod comparison;
+mod figures;
+mod flood;
+mod map;
+mod table;
+
+use std::time::Duration;
+
+use keel_adversary::Attack;
+use keel_proof::{Condition, RingId, ServerId};
+
+pub use comparison::comparison;
+pub use figures::Figures;
+pub use flood::Flood;
+pub use table::{Row, rows, table};
+
+use crate::{Ask, Detail, Shape, Sim, Weather};
+
+const RING: RingId = RingId(1);
+const HOME: ServerId = ServerId(1);
+
+/// Past the grace that leaders have after a start.
+const WARM_UP: Duration = Duration::from_secs(3);
+
+const JITTER: Duration = Duration::from_millis(2);
+
+#[derive(Clone, Copy, Debug)]
+pub enum Fault {
+    None,
+    /// By the leader and the next in line.
+    Leaders(Attack),
+    /// By the two nearest to an honest leader.
+    Followers(Attack),
+    /// Each of these two lasts for half of the trial.
+    LeaderKilled,
+    LeaderPaused,
+    /// The leader's site is lost, and the next in line equivocates.
+    SiteLostAndLiar,
+    /// The leader is wiped and starts again, and the next in line equivocates.
+    WipedAndLiar,
+    SlowSigners,
+    Flood(Flood),
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Trial {
+    pub fault: Fault,
+    pub home: &'static str,
+    /// Four in five come from the home site.
+    pub saves_per_s: u32,
+    pub length: Duration,
+    pub seed: u64,
+}
+
+impl Trial {
+    pub fn run(self, detail: Detail) -> Figures {
+        let mut shape = Shape::tidewater(self.home);
+        if matches!(self.fault, Fault::SlowSigners) {
+            shape.sign_time = Duration::from_millis(80);
+        }
+        let mut sim = Sim::new(self.seed, shape, detail);
+        sim.set_weather(Weather { jitter: JITTER, ..Weather::default() });
+        if let Fault::Flood(flood) = self.fault {
+            flood.enrol(&mut sim);
+        }
+        let warm_up = WARM_UP + sim.dice.millis(0..1000);
+        self.load(&mut sim, warm_up, |_| {});
+
+        let mut figures = Figures::default();
+        let (began, mut leader, mut next_wave) = (sim.now(), HOME, sim.now());
+        self.strike(&mut sim);
+        self.load(&mut sim, self.length, |sim| {
+            match self.fault {
+                Fault::LeaderKilled | Fault::LeaderPaused if sim.now() > began + self.length / 2 => {
+                    sim.start(HOME);
+                    sim.resume(HOME);
+                }
+                Fault::Flood(flood) if sim.now() >= next_wave => next_wave += flood.wave(sim),
+                _ => {}
+            }
+            let last = std::mem::replace(&mut leader, sim.leader(RING));
+            if last != leader {
+                figures.replaced.get_or_insert(sim.now() - began);
+                figures.honest_deposed += usize::from(last != HOME && leader != HOME && !sim.is_liar(last));
+            }
+        });
+        figures.is_home = leader == HOME;
+        let open: Vec<_> = (0..sim.history.calls.len()).map(crate::CallId).collect();
+        open.into_iter().for_each(|call| _ = sim.wait(call));
+        assert_eq!(sim.check(), Ok(()), "{self:?}");
+        figures.measure(&sim, began)
+    }
+
+    fn strike(self, sim: &mut Sim) {
+        let [next, after_next] = [ServerId(HOME.0 + 1), ServerId(HOME.0 + 2)];
+        match self.fault {
+            Fault::None | Fault::SlowSigners | Fault::Flood(_) => {}
+            Fault::Leaders(attack) => _ = sim.attack(&[HOME, next], attack),
+            Fault::Followers(attack) => _ = sim.attack(&[next, after_next], attack),
+            Fault::LeaderKilled => sim.kill(HOME),
+            Fault::LeaderPaused => sim.pause(HOME),
+            Fault::SiteLostAndLiar => {
+                sim.attack(&[next], Attack::Equivocate);
+                sim.cut_power(HOME);
+            }
+            Fault::WipedAndLiar => {
+                sim.attack(&[next], Attack::Equivocate);
+                sim.wipe(HOME);
+                sim.start(HOME);
+            }
+        }
+    }
+
+    fn load(self, sim: &mut Sim, time: Duration, mut after_each: impl FnMut(&mut Sim)) {
+        let until = sim.now() + time;
+        while sim.now() < until {
+            let user = if sim.dice.percent(80) { HOME.0 as usize } else { sim.dice.below(sim.shape.sites()) };
+            let file = format!("file{}", sim.dice.below(1000));
+            let save = Ask::Save(sim.file(&file), sim.dice.bytes(64).into(), Condition::Always);
+            sim.ask(user, save);
+            let gap = sim.dice.up_to(Duration::from_secs(2) / self.saves_per_s);
+            sim.run_for(gap);
+            after_each(sim);
+        }
+    }
+}

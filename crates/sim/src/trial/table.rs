@@ -1,0 +1,118 @@
+//! Each fault with its bar, and the worst that it did at the farthest homes.
+
+use std::fmt::Write;
+use std::thread;
+use std::time::Duration;
+
+use keel_adversary::Attack;
+use parking_lot::Mutex;
+
+use super::{Fault, Figures, Flood, Trial};
+use crate::Detail;
+
+const HOMES: [&str; 3] = ["tokyo", "singapore", "miami"];
+
+const LENGTH: Duration = Duration::from_secs(15);
+
+#[derive(Clone, Copy)]
+pub struct Row {
+    pub name: &'static str,
+    pub fault: Fault,
+    pub bar: fn(&Figures) -> bool,
+}
+
+fn ms(ms: u64) -> Duration {
+    Duration::from_millis(ms)
+}
+
+fn attacked(it: &Figures) -> bool {
+    it.excess <= ms(400) && it.longest_wait <= ms(2000) && it.honest_deposed == 0
+}
+
+fn unshaken(it: &Figures) -> bool {
+    it.excess <= ms(400) && it.replaced.is_none()
+}
+
+fn back_soon(it: &Figures) -> bool {
+    it.stall <= ms(1000) && it.is_home
+}
+
+fn survived(it: &Figures) -> bool {
+    it.stall <= ms(2000) && it.wait <= ms(600) && it.honest_deposed == 0
+}
+
+fn in_place(it: &Figures) -> bool {
+    it.stall <= ms(1000) && it.replaced.is_none()
+}
+
+pub fn rows() -> Vec<Row> {
+    let row = |name, fault, bar| Row { name, fault, bar };
+    let slow = |delay| Fault::Leaders(Attack::SlowLeader { delay: Some(ms(delay)) });
+    let flood = |keys, saves, bytes| Fault::Flood(Flood { keys, saves, bytes });
+    vec![
+        row("no fault", Fault::None, unshaken as fn(&Figures) -> bool),
+        row("slow, searching", Fault::Leaders(Attack::SlowLeader { delay: None }), attacked),
+        row("slow by 100 ms", slow(100), attacked),
+        row("slow by 200 ms", slow(200), attacked),
+        row("slow by 300 ms", slow(300), attacked),
+        row("slow by 2 s", slow(2000), attacked),
+        row("censor", Fault::Leaders(Attack::Censor), attacked),
+        row("equivocate", Fault::Leaders(Attack::Equivocate), attacked),
+        row("starve", Fault::Leaders(Attack::Starve), attacked),
+        row("false busy", Fault::Leaders(Attack::FalseBusy), attacked),
+        row("lie", Fault::Leaders(Attack::Lie), attacked),
+        row("replay old", Fault::Leaders(Attack::ReplayOld), attacked),
+        row("followers lie", Fault::Followers(Attack::Lie), unshaken),
+        row("followers replay", Fault::Followers(Attack::ReplayOld), unshaken),
+        row("leader killed", Fault::LeaderKilled, back_soon),
+        row("leader paused", Fault::LeaderPaused, back_soon),
+        row("site lost + liar", Fault::SiteLostAndLiar, survived),
+        row("wiped + liar", Fault::WipedAndLiar, survived),
+        row("80 ms signers", Fault::SlowSigners, unshaken),
+        row("flood, small saves", flood(1, 1500, 16), in_place),
+        row("flood, large saves", flood(1, 300, 60_000), in_place),
+        row("flood, 200 keys", flood(200, 300, 60_000), in_place),
+    ]
+}
+
+impl Row {
+    pub fn trial(&self, saves_per_s: u32, seed: u64) -> Trial {
+        Trial { fault: self.fault, home: HOMES[seed as usize % HOMES.len()], saves_per_s, length: LENGTH, seed }
+    }
+}
+
+/// A line for each row, as it is done. Returns whether every trial met its bar.
+pub fn table(rows: &[Row], saves_per_s: u32, seeds: std::ops::Range<u64>, threads: usize) -> bool {
+    println!("| worst of the seeds, in ms | p99 excess | p99 wait | longest wait | stall | leader replaced | missed by |");
+    println!("|---|---|---|---|---|---|---|");
+    let mut met = true;
+    for row in rows {
+        let (seeds, results) = (Mutex::new(seeds.clone()), Mutex::new(Vec::new()));
+        let work = || {
+            for seed in std::iter::from_fn(|| seeds.lock().next()) {
+                let figures = row.trial(saves_per_s, seed).run(Detail::Nothing);
+                results.lock().push((seed, figures));
+            }
+        };
+        thread::scope(|scope| (0..threads).for_each(|_| drop(scope.spawn(work))));
+        let mut results = results.into_inner();
+        results.sort_by_key(|(seed, _)| *seed);
+        met &= results.iter().all(|(_, figures)| (row.bar)(figures));
+        println!("{}", line(row, &results));
+    }
+    met
+}
+
+fn line(row: &Row, results: &[(u64, Figures)]) -> String {
+    let mut line = format!("| {} |", row.name);
+    let columns: [fn(&Figures) -> Duration; 4] = [|it| it.excess, |it| it.wait, |it| it.longest_wait, |it| it.stall];
+    for column in columns {
+        let worst = results.iter().map(|(_, figures)| column(figures)).max().unwrap_or_default();
+        _ = write!(line, " {} |", worst.as_millis());
+    }
+    let replaced: Vec<_> = results.iter().filter_map(|(_, figures)| figures.replaced).collect();
+    let after = replaced.iter().max().map(|latest| format!(", within {}", latest.as_millis()));
+    let missed = results.iter().filter(|(_, figures)| !(row.bar)(figures)).map(|(seed, _)| format!(" {seed}"));
+    let missed: String = missed.collect();
+    format!("{line} {} of {}{} |{missed} |", replaced.len(), results.len(), after.unwrap_or_default())
+}
