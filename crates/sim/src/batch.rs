@@ -15,7 +15,8 @@ pub struct Summary {
     /// In how many seeds each rare path was taken.
     pub rare: BTreeMap<&'static str, u64>,
     pub updates: usize,
-    recoveries: Vec<Duration>,
+    /// With their seeds.
+    recoveries: Vec<(Duration, u64)>,
 }
 
 /// Calls `failed` as soon as a seed fails.
@@ -39,7 +40,7 @@ impl Summary {
         self.failures.extend(report.verdict.err().map(|violation| (seed, violation)));
         report.rare.into_keys().for_each(|what| *self.rare.entry(what).or_default() += 1);
         self.updates += report.updates;
-        self.recoveries.push(report.recovery);
+        self.recoveries.push((report.recovery, seed));
     }
 }
 
@@ -48,12 +49,12 @@ impl fmt::Display for Summary {
         writeln!(f, "seeds that took each rare path:")?;
         self.rare.iter().try_for_each(|(what, seeds)| writeln!(f, "{seeds:9} {what}"))?;
         let seeds = self.recoveries.len();
-        let [median, p99, most] = [50, 99, 100].map(|share| {
+        let [(median, _), (p99, _), (most, seed)] = [50, 99, 100].map(|share| {
             self.recoveries.get(seeds.saturating_sub(1) * share / 100).copied().unwrap_or_default()
         });
         writeln!(
             f,
-            "from the healing to the next save: median {median:.1?}, p99 {p99:.1?}, longest {most:.1?}"
+            "from the healing to the next save: median {median:.1?}, p99 {p99:.1?}, longest {most:.1?} (seed {seed})"
         )?;
         write!(f, "{seeds} seeds, {} updates, {} failed", self.updates, self.failures.len())
     }

@@ -41,8 +41,10 @@ pub enum Fault {
     LeaderPaused,
     /// The leader's site is lost, and the next in line equivocates.
     SiteLostAndLiar,
-    /// The leader is wiped and starts again, and the next in line equivocates.
-    WipedAndLiar,
+    /// One server is wiped and starts again, and another equivocates. They lead in order, from 1.
+    WipedAndLiar { wiped: u32, liar: u32 },
+    /// For one second in three, every sync is up to this much late, as when large files are stored.
+    DisksStall(Duration),
     SlowSigners,
     Flood(Flood),
 }
@@ -81,6 +83,11 @@ impl Trial {
                     sim.resume(HOME);
                 }
                 Fault::Flood(flood) if sim.now() >= next_wave => next_wave += flood.wave(sim),
+                Fault::DisksStall(lag) if sim.now() >= next_wave => {
+                    let lag = lag * u32::from((next_wave - began).as_secs().is_multiple_of(3));
+                    sim.shape.primaries().into_iter().for_each(|server| sim.slow_disk(server, lag));
+                    next_wave += Duration::from_secs(1);
+                }
                 _ => {}
             }
             let last = std::mem::replace(&mut leader, sim.leader(RING));
@@ -99,7 +106,7 @@ impl Trial {
     fn strike(self, sim: &mut Sim) {
         let [next, after_next] = [ServerId(HOME.0 + 1), ServerId(HOME.0 + 2)];
         match self.fault {
-            Fault::None | Fault::SlowSigners | Fault::Flood(_) => {}
+            Fault::None | Fault::SlowSigners | Fault::DisksStall(_) | Fault::Flood(_) => {}
             Fault::Leaders(attack) => _ = sim.attack(&[HOME, next], attack),
             Fault::Followers(attack) => _ = sim.attack(&[next, after_next], attack),
             Fault::LeaderKilled => sim.kill(HOME),
@@ -108,10 +115,10 @@ impl Trial {
                 sim.attack(&[next], Attack::Equivocate);
                 sim.cut_power(HOME);
             }
-            Fault::WipedAndLiar => {
-                sim.attack(&[next], Attack::Equivocate);
-                sim.wipe(HOME);
-                sim.start(HOME);
+            Fault::WipedAndLiar { wiped, liar } => {
+                sim.attack(&[ServerId(liar)], Attack::Equivocate);
+                sim.wipe(ServerId(wiped));
+                sim.start(ServerId(wiped));
             }
         }
     }

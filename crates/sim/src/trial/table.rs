@@ -67,10 +67,14 @@ pub fn rows() -> Vec<Row> {
         row("leader killed", Fault::LeaderKilled, back_soon),
         row("leader paused", Fault::LeaderPaused, back_soon),
         row("site lost + liar", Fault::SiteLostAndLiar, survived),
-        row("wiped + liar", Fault::WipedAndLiar, survived),
+        row("leader wiped + liar", Fault::WipedAndLiar { wiped: 1, liar: 2 }, survived),
+        row("next wiped + lying leader", Fault::WipedAndLiar { wiped: 2, liar: 1 }, survived),
+        row("two followers, wiped + liar", Fault::WipedAndLiar { wiped: 2, liar: 3 }, in_place),
+        row("disks stall by 100 ms", Fault::DisksStall(ms(100)), in_place),
+        row("disks stall by 250 ms", Fault::DisksStall(ms(250)), in_place),
         row("80 ms signers", Fault::SlowSigners, unshaken),
-        row("flood, small saves", flood(1, 1500, 16), in_place),
-        row("flood, large saves", flood(1, 300, 60_000), in_place),
+        row("flood, small saves", flood(1, 4000, 16), in_place),
+        row("flood, large saves", flood(1, 600, 60_000), in_place),
         row("flood, 200 keys", flood(200, 300, 60_000), in_place),
     ]
 }
