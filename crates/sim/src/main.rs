@@ -70,7 +70,7 @@ impl Measure {
 
 fn main() -> ExitCode {
     let Arguments { seeds, from, seed, trace, threads, measure } = Arguments::parse();
-        let threads = threads.or(std::thread::available_parallelism().ok()).map_or(1, NonZero::get);
+    let threads = threads.or(std::thread::available_parallelism().ok()).map_or(1, NonZero::get);
     let clean = if let Some(measure) = measure {
         measure.run(threads)
     } else if let Some(seed) = seed {

@@ -13,6 +13,7 @@ use keel_proof::{Cut, Placement, ServerId, SiteId, Succession, Verified, Verifie
 use super::content::PoorRelays;
 use super::gate::Gate;
 use super::hedges::Hedges;
+use super::probation::Probation;
 use super::route::Route;
 use super::suspicion::Suspicion;
 use super::{Floor, Session};
@@ -52,6 +53,7 @@ pub(crate) struct Ring {
     /// What the network alone makes a save wait under this view's leader.
     pub save_time: Duration,
     pub gate: Gate,
+    pub probation: Option<Probation>,
 }
 
 #[derive(Default)]
@@ -303,6 +305,7 @@ impl Ring {
             view: View(0),
             save_time: Duration::ZERO,
             gate: Gate::default(),
+            probation: None,
         }
     }
 

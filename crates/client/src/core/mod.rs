@@ -11,6 +11,7 @@ mod gate;
 mod hedges;
 mod knowledge;
 mod lateness;
+mod probation;
 mod read;
 mod reroute;
 mod route;

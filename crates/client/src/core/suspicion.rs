@@ -79,8 +79,16 @@ impl Suspicion {
     pub fn suspects(&self, now: Instant, leader: ServerId, faults: usize) -> bool {
         let delay = self.delays.of(now, leader);
         let stood_out = self.habits.get(&leader).and_then(|habit| habit.stood_out);
-        stood_out.is_some_and(|at| now.since(at) < HABIT_MEMORY)
-            || delay >= self.slack.allowed() && delay >= self.slack.allowing(self.excuses.shared(now, faults))
+        stood_out.is_some_and(|at| now.since(at) < HABIT_MEMORY) || self.is_inexcusable(now, delay, faults)
+    }
+
+    pub fn is_inexcusable(&self, now: Instant, delay: Duration, faults: usize) -> bool {
+        delay >= self.slack.allowing(self.excuse(now, faults))
+    }
+
+    /// The delay that honest leaders have lately shown.
+    pub fn excuse(&self, now: Instant, faults: usize) -> Duration {
+        self.excuses.shared(now, faults)
     }
 
     /// Notes that a save goes to this leader. Returns whether it follows a quiet spell.

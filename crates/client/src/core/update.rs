@@ -11,6 +11,7 @@ use keel_wire::reply::{Declined, Reply};
 use keel_wire::ring::{Asker, ToRing};
 
 use super::errand::{Errand, Step, Troubles, Turn};
+use super::probation::Probation;
 use super::tally::{Tally, Vote};
 use super::{Done, Prepared, Session};
 use crate::{Certified, Error, Trouble};
@@ -82,7 +83,8 @@ impl Update {
             self.late = self.late + CROWDED_PATIENCE;
         }
         let untried = turn.knowledge.suspicion.tries(now, leader);
-        if !spared && (untried || turn.knowledge.suspicion.suspects(now, leader, faults))
+        let on_probation = turn.knowledge.ring(self.ring).probation.is_some();
+        if !spared && (untried || on_probation || turn.knowledge.suspicion.suspects(now, leader, faults))
             || !turn.knowledge.is_usable(now, leader)
         {
             return self.submit_to_all(turn);
@@ -206,6 +208,7 @@ impl Update {
         let (excess, since_shown) = (excess(self.began), excess(self.shown.unwrap_or(self.began)));
         let faults = turn.knowledge.committee(self.ring).faults();
         turn.knowledge.suspicion.answered(turn.now.instant, self.leader, faults, excess, since_shown);
+        self.review_probation(turn, faults, excess);
         turn.knowledge.ring(self.ring).gate.answered(turn.now.instant);
         // A floor in the new epoch would hide a loss from this user's reads.
         let kept = turn.knowledge.check_kept(self.ring, self.session.floor(self.ring));
@@ -213,6 +216,20 @@ impl Update {
             self.session.saw(&outcome.certificate.head);
         }
         Some(Ok(Done::Updated(outcome)))
+    }
+
+    fn review_probation(&self, turn: &mut Turn, faults: usize, excess: Duration) {
+        let (now, suspicion) = (turn.now.instant, &turn.knowledge.suspicion);
+        // It went to the others late, and the whole of its way still lay ahead.
+        let began_anew =
+            self.shown.is_some_and(|shown| shown > self.began && now.since(shown) >= self.network);
+        let sat_on = began_anew && suspicion.is_inexcusable(now, excess, faults);
+        let (shared, ring) = (suspicion.excuse(now, faults), turn.knowledge.ring(self.ring));
+        if sat_on && !ring.gate.is_crowded(now) {
+            ring.probation = Some(Probation::after(excess));
+        } else {
+            ring.probation.take_if(|probation| probation.is_served_by(excess, shared));
+        }
     }
 
     fn work_around(&mut self, turn: &mut Turn, from: ServerId, trouble: Trouble) -> Step {

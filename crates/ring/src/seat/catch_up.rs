@@ -18,6 +18,7 @@ use keel_wire::ring::{Parcel, Standing, ToMember};
 use super::Seat;
 use super::chain::{Chain, RECENT, RECENT_BLOCKS};
 use super::orphans::{Origin, parcel_bytes};
+use crate::record::Tip;
 use crate::step::Step;
 
 /// An answer to a fetch stops once it has this much.
@@ -46,7 +47,7 @@ pub(super) struct CatchUp {
     /// What was missing at the last tick. It may only have been on its way.
     noticed: Option<Wanted>,
     fetch: Option<Fetch>,
-    /// Picks the peer to ask, nearest first.
+    /// Picks the peer to ask.
     turn: usize,
     failures: usize,
     inquiries: usize,
@@ -249,13 +250,27 @@ impl Seat {
             .then_some(hash)
     }
 
+    /// The leader of a view that has just begun is being timed, and must not fail because others withhold its base.
+    pub(super) fn fetch_base(&mut self, step: &mut Step, base: Tip) {
+        if let Some(hash) = self.first_missing(base.height, base.hash) {
+            // What we hold above the final head may be the old leader's fork.
+            (self.catch_up.fetch, self.catch_up.turn, self.catch_up.failures) = (None, 0, 1);
+            self.fetch(step, Wanted { hash, origin: Origin::Vouched });
+        }
+    }
+
+    /// Asks the nearest peer that is in good standing, but a new leader first.
     fn fetch(&mut self, step: &mut Step, wanted: Wanted) {
         if self.catch_up.fetch.is_some() || self.catch_up.damaged || self.is_out_of_reach() {
             return;
         }
         let mut peers: Vec<_> =
             self.others().filter(|server| self.peers.is_alive(step.instant(), *server)).collect();
-        peers.sort_by_key(|server| self.delay_to(step, *server));
+        let is_new = self.term.promise.prepared.is_none_or(|prepared| prepared.view < self.term.view());
+        peers.sort_by_key(|&server| {
+            let holds_the_base = is_new && server == self.term.leader();
+            (!holds_the_base, self.is_barred(step.instant(), server), self.delay_to(step, server))
+        });
         let Some(&from) = peers.get(self.catch_up.turn % peers.len().max(1)) else { return };
         let until = step.instant() + self.delay_to(step, from) * 2 + FETCH_TIMEOUT;
         self.catch_up.fetch = Some(Fetch { wanted, from, until });

@@ -71,6 +71,7 @@ impl Seat {
             self.bequeath(step, held);
             self.membership.count(held);
             step.pace.count(step.now.instant, self.ring(), held.executed.outcomes.len());
+            self.watch.crowd.count(step.instant(), &held.block);
             step.throughput.count(step.now.instant, held.executed.outcomes.len(), held.content_bytes);
             for (request, _) in &held.executed.outcomes {
                 self.settle(step, *request);

@@ -43,6 +43,14 @@ impl Seat {
         );
     }
 
+    /// Whether it has signed two heads with the key that it still votes with.
+    pub(super) fn is_convicted(&self, server: ServerId) -> bool {
+        let key_in = |epoch| Some(self.lineage.committee_at(epoch)?.member(server).ok()?.voting);
+        self.evidence
+            .get(&server)
+            .is_some_and(|proof| key_in(proof.epoch) == key_in(self.term.committee.epoch))
+    }
+
     /// Keeps the first proof against each member, and passes it on.
     pub(super) fn on_evidence(&mut self, step: &mut Step, evidence: Evidence) -> Result<(), Invalid> {
         if !self.evidence.contains_key(&evidence.culprit) {

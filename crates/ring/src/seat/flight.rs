@@ -13,7 +13,7 @@ use keel_proof::Height;
 /// What an entry counts for beside its content, in bytes: about what its signature and execution cost.
 pub(super) const ENTRY_WEIGHT: usize = 8 * 1024;
 
-const LEAST_WINDOW: usize = 3 * 1024 * 1024;
+pub(super) const LEAST_WINDOW: usize = 3 * 1024 * 1024;
 const MOST_WINDOW: usize = 128 * 1024 * 1024;
 
 /// How much longer than it should a block may take before it is late.

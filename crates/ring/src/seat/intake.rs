@@ -17,7 +17,8 @@ use super::waiters::Waiter;
 use crate::step::Step;
 
 /// Clients have mostly shown a new leader what they showed us. So we forward it only if, after a round
-/// trip and this much more, it has not been proposed.
+/// trip and this much more, it has not been proposed. Guaranteed requests go at once, since the leader may be
+/// the next of f liars.
 const NEW_LEADER_GRACE: Duration = Duration::from_millis(50);
 
 impl Seat {
@@ -181,7 +182,7 @@ impl Seat {
         for request in self.pool.keys() {
             if self.term.leader() == self.me {
                 self.pool.enqueue(request);
-            } else if led {
+            } else if led || self.pool.get(&request).is_some_and(|pending| pending.guaranteed) {
                 self.forward(step, request);
             } else {
                 self.pool.to_forward.push_back((later, request));

@@ -21,6 +21,7 @@ mod watch;
 mod bench;
 mod chain;
 mod credit;
+mod crowd;
 mod flight;
 mod orphans;
 mod peers;

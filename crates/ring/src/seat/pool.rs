@@ -172,6 +172,10 @@ impl Pool {
         self.queued > 0
     }
 
+    pub fn any_hurried(&self) -> bool {
+        !self.urgent.is_empty()
+    }
+
     pub fn dequeue(&mut self) -> Option<RequestKey> {
         loop {
             let request = self.urgent.pop_front().or_else(|| self.next_in_turn())?;

@@ -51,7 +51,7 @@ impl Seat {
         }
         let Some(last) = lead.last_proposal else { return Some(Instant::default()) };
         Some(match lead.flight.late_from() {
-            late if self.pool.any_queued() && lead.flight.room() > 0 => {
+            late if self.pool.any_queued() && lead.flight.room() > 0 || self.pool.any_hurried() => {
                 // Fewer and larger blocks are less work for members who are behind.
                 last + if late.is_some_and(|late| last >= late) { lead.spacing * 2 } else { lead.spacing }
             }
@@ -74,7 +74,7 @@ impl Seat {
     fn propose_block(&mut self, step: &mut Step) -> Result<(), MissingNode> {
         let view = self.term.view();
         let lead = self.term.lead.as_ref().expect("only a leader proposes");
-        let (tip, room) = (lead.tip, lead.flight.room().min(BLOCK_WEIGHT));
+        let (tip, room) = (lead.tip, lead.flight.room());
         let parent = self.chain.executed(&tip.hash).expect("a leader holds its tip");
         let mut draft =
             self.rules(step).draft(&parent.head, &parent.state, view, step.now.time.max(parent.head.time));
@@ -94,11 +94,13 @@ impl Seat {
         Ok(())
     }
 
-    /// Executes waiting requests into the draft, and returns their content and weight.
+    /// Executes waiting requests into the draft, and returns their content and weight. Those that a member
+    /// is timing us on need no room in flight, since there are few of them.
     fn fill(&mut self, draft: &mut Draft, room: usize) -> Result<(Vec<Blob>, usize), MissingNode> {
         let (mut contents, mut weight) = (Vec::new(), 0);
         while !draft.is_closed()
-            && weight < room
+            && weight < BLOCK_WEIGHT
+            && (weight < room || self.pool.any_hurried())
             && let Some(request) = self.pool.dequeue()
         {
             let pending = self.pool.get(&request).expect("only a pooled request is dequeued");

@@ -231,6 +231,9 @@ impl Seat {
             self.enter_view(step, view);
         }
         self.begin_on(step, base, false);
+        if let Some(base) = self.term.promise.tip {
+            self.fetch_base(step, base);
+        }
         Ok(())
     }
 

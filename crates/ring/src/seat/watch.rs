@@ -3,12 +3,12 @@
 //! - a request that it forwarded is not certified within the bound. It then relays that request to the
 //!   others, so that their clocks run too;
 //! - a heartbeat is overdue by the bound;
-//! - the leader has fallen silent, or has resigned;
-//! - a new view does not begin.
+//! - the leader has fallen silent, has resigned, or was caught cheating;
+//! - a new view does not begin, or certifies nothing.
 //!
 //! The bound is made from configured delays, so no member can stretch it by being slow. Only a run of
 //! more than f failed leaders does, for then the fault is not theirs. The stretch ends as soon as
-//! the votes flow at their usual pace, or the next liar to lead would have all of it to play with.
+//! votes are seen to flow at their usual pace, or the next liar to lead would have all of it to play with.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -19,6 +19,7 @@ use keel_wire::ring::{Progress, ToMember};
 
 use super::Seat;
 use super::credit::Credit;
+use super::crowd::Crowd;
 use super::peers::SILENCE;
 use super::propose::HEARTBEAT;
 use crate::step::Step;
@@ -33,8 +34,9 @@ const COMPLAINT_LIFE: Duration = Duration::from_millis(1500);
 
 const COMPLAINT_SPACING: Duration = Duration::from_millis(200);
 
-/// Servers that start together do not start at the same instant.
+/// Servers that start together do not start at the same instant. The second runs from the end of the roll call.
 const START_GRACE: Duration = Duration::from_secs(2);
+const ROLL_GRACE: Duration = Duration::from_secs(1);
 
 /// The home member must be fit for this long before it is asked to lead again.
 const HOME_PROBATION: Duration = Duration::from_secs(2);
@@ -42,7 +44,8 @@ const HOME_PROBATION: Duration = Duration::from_secs(2);
 /// Each time this long passes with no change of view, one failed leader is forgotten.
 const CALM: Duration = Duration::from_secs(5);
 
-/// All failed leaders are forgotten once every block that we timed for this long was certified in good time.
+/// All failed leaders are forgotten once any block that we timed for this long was certified in good time.
+/// A leader can make some slow, by keeping them from some members, and must not earn a stretch by that.
 const BRISK: Duration = Duration::from_millis(750);
 
 /// What is added to every timeout after f+1, f+2 and more failed leaders. It is added, and capped low,
@@ -52,16 +55,20 @@ const STRETCHES: [Duration; 3] =
 
 pub(super) struct Watch {
     complaints: BTreeMap<ServerId, (View, Instant)>,
+    opened: Instant,
     /// No clock runs from before this.
     excused_until: Instant,
     last_certified: Instant,
+    /// Since when a new view has owed its first certificate. Beginning late earns its leader no more time.
+    unproven_since: Option<Instant>,
     failed_leaders: usize,
     credit: Credit,
+    pub crowd: Crowd,
     next_relay: Instant,
     calm_since: Instant,
     /// One block at a time is timed, from our prepare vote, so the leader's own delays do not count.
     timed_block: Option<(Height, Instant)>,
-    /// Since when blocks have been timed, and the longest that one took.
+    /// Since when blocks have been timed, and the least that one took.
     pace: Option<(Instant, Duration)>,
     resigned: bool,
     /// It proposed an invalid block, so resigning or falling silent does not shorten its time on the bench.
@@ -74,9 +81,12 @@ impl Watch {
     pub fn new(now: Instant) -> Self {
         Self {
             complaints: BTreeMap::new(),
+            opened: now,
             excused_until: now,
             last_certified: now,
+            unproven_since: None,
             credit: Credit::full(now),
+            crowd: Crowd::default(),
             next_relay: now,
             failed_leaders: 0,
             calm_since: now,
@@ -97,6 +107,7 @@ impl Watch {
     /// An epoch may begin under a leader that was deposed, which must not inherit a stretched bound.
     pub fn epoch_began(&mut self) {
         self.failed_leaders = 0;
+        self.unproven_since = None;
         self.complaints.clear();
         self.resigned = false;
     }
@@ -107,9 +118,10 @@ impl Watch {
 
     pub fn certified(&mut self, now: Instant, height: Height) {
         self.last_certified = now;
+        self.unproven_since = None;
         if let Some((_, at)) = self.timed_block.take_if(|(timed, _)| *timed <= height) {
-            let (_, slowest) = self.pace.get_or_insert((at, Duration::ZERO));
-            *slowest = now.since(at).max(*slowest);
+            let (_, quickest) = self.pace.get_or_insert((at, Duration::MAX));
+            *quickest = now.since(at).min(*quickest);
         }
     }
 
@@ -118,11 +130,12 @@ impl Watch {
     }
 
     pub fn started(&mut self, now: Instant) {
-        self.excused_until = now + START_GRACE;
+        self.excused_until = (self.opened + START_GRACE).max(now + ROLL_GRACE);
     }
 
     fn excuse(&mut self, now: Instant) {
         self.excused_until = self.excused_until.max(now);
+        self.unproven_since = self.unproven_since.and(Some(now));
     }
 
     fn waited(&self, now: Instant, since: Instant) -> Duration {
@@ -188,9 +201,9 @@ impl Seat {
             self.watch.failed_leaders = self.watch.failed_leaders.saturating_sub(1);
         }
         let last_certified = self.watch.last_certified;
-        if let Some((_, slowest)) =
+        if let Some((_, quickest)) =
             self.watch.pace.take_if(|(since, _)| last_certified.since(*since) >= BRISK)
-            && slowest <= self.save_time(step) + SLACK / 2
+            && quickest <= self.save_time(step) + SLACK / 2
             && !step.throughput.at_capacity(now)
         {
             self.watch.failed_leaders = 0;
@@ -211,11 +224,18 @@ impl Seat {
         let now = step.instant();
         let usual = self.save_time(step) + SLACK;
         let bound = usual + self.stretch();
-        if self.watch.resigned || self.leader_is_silent(now) {
+        let cheated = self.watch.cheated || self.is_convicted(self.term.leader());
+        if cheated || self.watch.resigned || self.leader_is_silent(now) {
             return true;
         }
         if self.term.promise.tip.is_none() {
-            return self.watch.waited(now, Instant::default()) > bound + usual;
+            return self.watch.waited(now, Instant::default()) > bound + usual / 2;
+        }
+        if self.watch.unproven_since.is_some_and(|since| now.since(since) > bound + usual)
+            && step.throughput.is_alone_in_being_late(now, self.term.leader())
+            && !step.throughput.at_capacity(now)
+        {
+            return true;
         }
         let overdue = self.overdue_request(step, bound);
         let lateness = overdue.map_or(Duration::ZERO, |(_, lateness)| lateness);
@@ -231,15 +251,18 @@ impl Seat {
             || lateness.max(heartbeat) > INEXCUSABLE)
     }
 
+    /// A quorum is being heard meanwhile, so little of the stretch is needed.
     fn leader_is_silent(&self, now: Instant) -> bool {
         let last_fit = self.peers.last_fit(self.term.leader()).unwrap_or_default();
-        self.term.leader() != self.me && self.watch.waited(now, last_fit) > SILENCE + self.stretch()
+        self.term.leader() != self.me
+            && self.watch.waited(now, last_fit) > SILENCE + self.stretch().min(STRETCHES[0])
     }
 
     /// A request that the leader is late with and has no excuse for, a guaranteed one if any, and by how much.
     fn overdue_request(&mut self, step: &Step, bound: Duration) -> Option<(RequestKey, Duration)> {
         let now = step.instant();
         let at_capacity = step.throughput.at_capacity(now);
+        let crowded = at_capacity || self.watch.crowd.filled_a_window(now, bound + SLACK);
         // At capacity the pipeline itself runs late, through no fault of the leader's.
         let bound = if at_capacity { bound * 3 } else { bound };
         for guaranteed in [true, false] {
@@ -248,7 +271,7 @@ impl Seat {
                 if lateness.is_zero() {
                     break;
                 }
-                if (guaranteed || !at_capacity) && self.is_still_owed(step, &request) {
+                if (guaranteed || !crowded) && self.is_still_owed(step, &request) {
                     return Some((request, lateness));
                 }
                 self.pool.timed(guaranteed).pop_front();
@@ -275,7 +298,7 @@ impl Seat {
         let now = step.instant();
         let leader = |view: &View| self.term.committee.leader(*view).server;
         let fit = |view: &View| leader(view) == self.me || self.peers.fit_for(now, leader(view)).is_some();
-        let good = self.coming_views().find(|view| fit(view) && !self.bench.holds(now, leader(view)));
+        let good = self.coming_views().find(|view| fit(view) && !self.is_barred(now, leader(view)));
         good.or_else(|| self.coming_views().find(fit)).unwrap_or(self.term.view().next())
     }
 
@@ -285,8 +308,12 @@ impl Seat {
         let fit = home == self.me || self.peers.fit_for(now, home) >= Some(HOME_PROBATION);
         let settled =
             self.term.promise.tip.is_some() && self.watch.waited(now, Instant::default()) > HOME_PROBATION;
-        let due = fit && settled && !self.bench.holds(now, home);
+        let due = fit && settled && !self.is_barred(now, home);
         self.coming_views().find(|view| due && self.term.committee.leader(*view).server == home)
+    }
+
+    pub(super) fn is_barred(&self, now: Instant, server: ServerId) -> bool {
+        self.bench.holds(now, server) || self.is_convicted(server)
     }
 
     /// One view for each member but the present leader.
@@ -315,6 +342,7 @@ impl Seat {
         (self.watch.resigned, self.watch.cheated) = (false, false);
         (self.watch.timed_block, self.watch.pace) = (None, None);
         self.watch.calm_since = now;
+        self.watch.unproven_since = Some(now);
         self.watch.excused_until = now;
     }
 

@@ -49,7 +49,10 @@ pub fn comparison() -> String {
         ("proposal to certificate, free syncs (median, worst)", free.latency()),
         ("proposal to certificate, 5 ms syncs (median, worst)", slow.latency()),
         ("syncs for each block and member", format!("{:.1}", slow.syncs as f64 / slow.proposed.len() as f64)),
-        ("gap in final blocks when the leader dies", span(&|seed| run(seed, 0, |sim| sim.cut_power(HOME)).gap())),
+        (
+            "gap in final blocks when the leader dies",
+            span(&|seed| run(seed, 0, |sim| sim.cut_power(HOME)).gap()),
+        ),
         ("a leader that is 380 ms slow is replaced after", replaced(&slow_leader)),
         ("a leader that proposes only empty blocks is replaced after", replaced(&censor)),
     ];
@@ -63,7 +66,8 @@ fn run(seed: u64, sync_ms: u64, fault: impl FnOnce(&mut Sim)) -> Run {
     let newest = Rc::new(RefCell::new(None));
     let seen = Rc::clone(&newest);
     sim.lose(move |from, _, message| {
-        if let Message::Ring(ToRing::Member { ring: RING, message: ToMember::Propose { parcel, .. }, .. }) = message
+        if let Message::Ring(ToRing::Member { ring: RING, message: ToMember::Propose { parcel, .. }, .. }) =
+            message
             && from == Node::Server(HOME)
         {
             *seen.borrow_mut() = Some(parcel.block.head.height);
@@ -99,7 +103,8 @@ fn save_for(sim: &mut Sim, time: Duration, mut look: impl FnMut(&Sim)) {
 
 impl Run {
     fn latency(&self) -> String {
-        let took = |(height, at): (&Height, &Duration)| Some(*self.final_at_home.range(height..).next()?.1 - *at);
+        let took =
+            |(height, at): (&Height, &Duration)| Some(*self.final_at_home.range(height..).next()?.1 - *at);
         let mut times: Vec<_> = self.proposed.iter().filter_map(took).collect();
         times.sort_unstable();
         format!("{:.1?}, {:.1?}", times[times.len() / 2], times[times.len() - 1])

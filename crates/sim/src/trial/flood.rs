@@ -32,7 +32,8 @@ impl Flood {
     /// Returns the time until the next wave.
     pub(super) fn wave(self, sim: &mut Sim) -> Duration {
         let followers: Vec<ServerId> = sim.members(RING).into_iter().filter(|it| *it != HOME).collect();
-        let session = |nth| Session::new(key("flooder", nth), sim.directory.cluster, &key("link", 0).public());
+        let session =
+            |nth| Session::new(key("flooder", nth), sim.directory.cluster, &key("link", 0).public());
         let sessions: Vec<_> = (0..self.keys).map(session).collect();
         let bytes = Blob::from(sim.dice.bytes(self.bytes));
         let content = Content::of_chunk(&bytes);

@@ -22,7 +22,8 @@ impl Map {
 impl Shape {
     /// The seven sites of `lab/tidewater.toml` that are nearest to `home`, in the order in which they lead ring 1.
     pub fn tidewater(home: &str) -> Self {
-        let map: Map = toml::from_str(include_str!("../../../../lab/tidewater.toml")).expect("the map parses");
+        let map: Map =
+            toml::from_str(include_str!("../../../../lab/tidewater.toml")).expect("the map parses");
         assert!(map.sites.contains_key(home), "{home} is not on the map");
         let shape = Self { secondaries: Vec::new(), ..Self::tolerating(2) };
         let mut sites: Vec<_> = map.sites.keys().collect();

@@ -42,7 +42,10 @@ pub enum Fault {
     /// The leader's site is lost, and the next in line equivocates.
     SiteLostAndLiar,
     /// One server is wiped and starts again, and another equivocates. They lead in order, from 1.
-    WipedAndLiar { wiped: u32, liar: u32 },
+    WipedAndLiar {
+        wiped: u32,
+        liar: u32,
+    },
     /// For one second in three, every sync is up to this much late, as when large files are stored.
     DisksStall(Duration),
     SlowSigners,

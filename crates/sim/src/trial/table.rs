@@ -55,6 +55,7 @@ pub fn rows() -> Vec<Row> {
         row("slow by 100 ms", slow(100), attacked),
         row("slow by 200 ms", slow(200), attacked),
         row("slow by 300 ms", slow(300), attacked),
+        row("slow by 500 ms", slow(500), attacked),
         row("slow by 2 s", slow(2000), attacked),
         row("censor", Fault::Leaders(Attack::Censor), attacked),
         row("equivocate", Fault::Leaders(Attack::Equivocate), attacked),
@@ -81,13 +82,21 @@ pub fn rows() -> Vec<Row> {
 
 impl Row {
     pub fn trial(&self, saves_per_s: u32, seed: u64) -> Trial {
-        Trial { fault: self.fault, home: HOMES[seed as usize % HOMES.len()], saves_per_s, length: LENGTH, seed }
+        Trial {
+            fault: self.fault,
+            home: HOMES[seed as usize % HOMES.len()],
+            saves_per_s,
+            length: LENGTH,
+            seed,
+        }
     }
 }
 
 /// A line for each row, as it is done. Returns whether every trial met its bar.
 pub fn table(rows: &[Row], saves_per_s: u32, seeds: std::ops::Range<u64>, threads: usize) -> bool {
-    println!("| worst of the seeds, in ms | p99 excess | p99 wait | longest wait | stall | leader replaced | missed by |");
+    println!(
+        "| worst of the seeds, in ms | p99 excess | p99 wait | longest wait | stall | leader replaced | missed by |"
+    );
     println!("|---|---|---|---|---|---|---|");
     let mut met = true;
     for row in rows {
@@ -109,14 +118,16 @@ pub fn table(rows: &[Row], saves_per_s: u32, seeds: std::ops::Range<u64>, thread
 
 fn line(row: &Row, results: &[(u64, Figures)]) -> String {
     let mut line = format!("| {} |", row.name);
-    let columns: [fn(&Figures) -> Duration; 4] = [|it| it.excess, |it| it.wait, |it| it.longest_wait, |it| it.stall];
+    let columns: [fn(&Figures) -> Duration; 4] =
+        [|it| it.excess, |it| it.wait, |it| it.longest_wait, |it| it.stall];
     for column in columns {
         let worst = results.iter().map(|(_, figures)| column(figures)).max().unwrap_or_default();
         _ = write!(line, " {} |", worst.as_millis());
     }
     let replaced: Vec<_> = results.iter().filter_map(|(_, figures)| figures.replaced).collect();
     let after = replaced.iter().max().map(|latest| format!(", within {}", latest.as_millis()));
-    let missed = results.iter().filter(|(_, figures)| !(row.bar)(figures)).map(|(seed, _)| format!(" {seed}"));
+    let missed =
+        results.iter().filter(|(_, figures)| !(row.bar)(figures)).map(|(seed, _)| format!(" {seed}"));
     let missed: String = missed.collect();
     format!("{line} {} of {}{} |{missed} |", replaced.len(), results.len(), after.unwrap_or_default())
 }

@@ -104,7 +104,10 @@ impl Sim {
 
     /// Until each server is next started, its syncs take all of the shape's time, and not half to all of it.
     pub fn make_syncs_exact(&mut self) {
-        self.hosts.iter_mut().flat_map(|host| &mut host.process).for_each(|process| process.exact_syncs = true);
+        self.hosts
+            .iter_mut()
+            .flat_map(|host| &mut host.process)
+            .for_each(|process| process.exact_syncs = true);
     }
 
     pub fn is_running(&self, server: ServerId) -> bool {
