@@ -117,12 +117,17 @@ impl<L: Line> Operator<L> {
             let (survey, holdings) = join(self.survey(), self.holdings(&joiners)).await;
             let (mut all, mut reached) = (Vec::new(), true);
             for goal @ &Goal { ring, bytes, .. } in goals {
+                // An offshoot is known only from its members, and none may have answered.
+                let Some(surveyed) = survey.rings.get(&ring) else {
+                    reached = false;
+                    continue;
+                };
                 let progress = goal.joiners.iter().map(|&server| {
                     let stage = survey.stage(ring, server, holdings.get(&server).map(|(held, _)| held));
                     Progress { ring, server, stage, bytes }
                 });
                 let progress: Vec<_> = progress.collect();
-                reached &= self.urge(goal, &survey.rings[&ring], &progress).await?;
+                reached &= self.urge(goal, surveyed, &progress).await?;
                 all.extend(progress);
             }
             show(&all);

@@ -6,14 +6,20 @@
 
 use std::time::Duration;
 
+use keel_machine::Instant;
+
 use super::lateness::follow;
 
 const QUICK_SAVES: u32 = 200;
+
+/// None counts before this, or a busy client would be done while the leader was still lying low.
+const LEAST_TIME: Duration = Duration::from_secs(5);
 
 /// Roomy, because showing every save to every member is itself a load.
 const QUICK: Duration = Duration::from_millis(100);
 
 pub(crate) struct Probation {
+    since: Instant,
     sat_on: Duration,
     usual: Duration,
     quick_saves: u32,
@@ -21,15 +27,15 @@ pub(crate) struct Probation {
 
 impl Probation {
     /// Each of these durations is a save's excess.
-    pub fn after(sat_on: Duration) -> Self {
-        Self { sat_on, usual: Duration::ZERO, quick_saves: 0 }
+    pub fn after(now: Instant, sat_on: Duration) -> Self {
+        Self { since: now, sat_on, usual: Duration::ZERO, quick_saves: 0 }
     }
 
     /// Returns whether it is over. It also is if telling the others turns out not to help, as with a slow
     /// signer, or if honest leaders are as late: `shared` is the delay that f+1 of them have shown.
-    pub fn is_served_by(&mut self, excess: Duration, shared: Duration) -> bool {
+    pub fn is_served_by(&mut self, now: Instant, excess: Duration, shared: Duration) -> bool {
         self.usual = follow(self.usual, excess);
-        self.quick_saves += u32::from(excess <= shared.max(QUICK));
+        self.quick_saves += u32::from(excess <= shared.max(QUICK) && now.since(self.since) >= LEAST_TIME);
         self.quick_saves >= QUICK_SAVES || self.usual > self.sat_on * 2 / 3 || shared > self.sat_on / 2
     }
 }
@@ -41,8 +47,8 @@ mod tests {
     /// How many saves with this excess it takes, if a thousand are enough.
     fn served_after(excess_ms: u64, shared_ms: u64) -> Option<u32> {
         let [sat_on, excess, shared] = [600, excess_ms, shared_ms].map(Duration::from_millis);
-        let mut probation = Probation::after(sat_on);
-        (1..1000).find(|_| probation.is_served_by(excess, shared))
+        let mut probation = Probation::after(Instant::default(), sat_on);
+        (1..1000).find(|_| probation.is_served_by(Instant(LEAST_TIME), excess, shared))
     }
 
     #[test]

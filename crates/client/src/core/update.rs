@@ -226,9 +226,9 @@ impl Update {
         let sat_on = began_anew && suspicion.is_inexcusable(now, excess, faults);
         let (shared, ring) = (suspicion.excuse(now, faults), turn.knowledge.ring(self.ring));
         if sat_on && !ring.gate.is_crowded(now) {
-            ring.probation = Some(Probation::after(excess));
+            ring.probation = Some(Probation::after(now, excess));
         } else {
-            ring.probation.take_if(|probation| probation.is_served_by(excess, shared));
+            ring.probation.take_if(|probation| probation.is_served_by(now, excess, shared));
         }
     }
 

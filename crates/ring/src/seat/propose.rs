@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use keel_machine::Instant;
 use keel_proof::map::MissingNode;
-use keel_proof::{Blob, Hash, Height, Outcome};
+use keel_proof::{Blob, Hash, Height, Outcome, Time};
 use keel_rules::{Draft, Error};
 use keel_wire::ring::{Parcel, ToMember};
 
@@ -29,6 +29,7 @@ pub(super) struct Lead {
     tip: Tip,
     last_proposal: Option<Instant>,
     spacing: Duration,
+    next_heartbeat: Instant,
     pub flight: Flight,
 }
 
@@ -38,6 +39,7 @@ impl Seat {
             tip: base,
             last_proposal: None,
             spacing: Duration::ZERO,
+            next_heartbeat: step.instant(),
             flight: Flight::new(self.save_time(step)),
         });
     }
@@ -55,8 +57,8 @@ impl Seat {
                 // Fewer and larger blocks are less work for members who are behind.
                 last + if late.is_some_and(|late| last >= late) { lead.spacing * 2 } else { lead.spacing }
             }
-            Some(late) => late.max(last + LATE_SPACING).min(last + HEARTBEAT),
-            None => last + HEARTBEAT,
+            Some(late) => late.max(last + LATE_SPACING).min(lead.next_heartbeat),
+            None => lead.next_heartbeat,
         })
     }
 
@@ -86,6 +88,7 @@ impl Seat {
         if let Some(lead) = &mut self.term.lead {
             lead.tip = tip;
             lead.last_proposal = Some(step.instant());
+            lead.next_heartbeat = step.instant() + until_heartbeat(step.now.time);
             lead.spacing = step.pace.block_spacing();
             lead.flight.proposed(step.instant(), tip.height, weight);
         }
@@ -120,4 +123,10 @@ impl Seat {
     pub(super) fn note_proposal(&mut self, height: Height, hash: Hash) -> bool {
         *self.term.proposed.entry(height).or_insert(hash) == hash
     }
+}
+
+/// Heartbeats fall on the clock's whole seconds, so that those of many rings share syncs, signatures and packets.
+fn until_heartbeat(time: Time) -> Duration {
+    let past = Duration::from_micros(time.0 % HEARTBEAT.as_micros() as u64);
+    (HEARTBEAT - past).max(HEARTBEAT / 2)
 }
