@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use keel_adversary::Attack;
 use keel_proof::{Condition, Phase, RingId, ServerId};
 use keel_sim::{Ask, Detail, Node, Shape, Sim};
 use keel_wire::Message;
@@ -80,6 +81,37 @@ fn even_the_longest_timeout_lets_saves_resume_within_five_seconds() {
     let mut sim = stretched();
     sim.cut_power(sim.leader(RING));
     assert!(timed_save(&mut sim) < Duration::from_secs(5));
+}
+
+/// Its pulses go on, so it is timed with the whole stretch.
+fn mute_the_leader(sim: &mut Sim) {
+    let leader = Node::Server(sim.leader(RING));
+    sim.lose(move |from, _, message| {
+        from == leader && matches!(message, Message::Ring(ToRing::Member { .. }))
+    });
+}
+
+#[test]
+fn a_leader_that_only_seems_alive_is_held_to_the_same_times() {
+    for (saves_before, most_ms) in [(0, 5000), (10, 1500)] {
+        let mut sim = stretched();
+        (0..saves_before).for_each(|_| _ = timed_save(&mut sim));
+        mute_the_leader(&mut sim);
+        assert!(timed_save(&mut sim) < Duration::from_millis(most_ms));
+    }
+}
+
+#[test]
+fn a_leader_cannot_keep_its_stretch_by_making_some_blocks_slow() {
+    let mut sim = stretched();
+    timed_save(&mut sim);
+    let liar = sim.leader(RING);
+    sim.attack(&[liar], Attack::ReplayOld);
+    let until = sim.now() + Duration::from_secs(6);
+    while sim.now() < until {
+        timed_save(&mut sim);
+    }
+    assert_ne!(sim.leader(RING), liar);
 }
 
 /// A server that finds three leaders late takes itself for the slow one. But they may be a liar in each ring.

@@ -1,0 +1,37 @@
+//! Rows of `cargo xtask sim trials` that once missed their bar. See `journal/a-leader-must-earn-its-place.md`.
+
+use std::time::Duration;
+
+use keel_sim::Detail;
+use keel_sim::trial::{Trial, rows};
+
+fn meets_its_bar(name: &str, seed: u64, seconds: u64) {
+    let row = rows().into_iter().find(|row| row.name == name).unwrap();
+    let figures = Trial { length: Duration::from_secs(seconds), ..row.trial(40, seed) }.run(Detail::Nothing);
+    assert!((row.bar)(&figures), "{figures:?}");
+}
+
+#[test]
+fn a_flood_that_the_leader_must_turn_away_does_not_depose_it() {
+    meets_its_bar("flood, small saves", 0, 4);
+}
+
+#[test]
+fn a_flood_within_many_keys_guaranteed_shares_does_not_depose_it() {
+    meets_its_bar("flood, 200 keys", 0, 4);
+}
+
+#[test]
+fn a_leader_gets_to_sit_on_under_one_save_in_a_hundred() {
+    meets_its_bar("slow, searching", 1, 15);
+}
+
+#[test]
+fn an_equivocators_honest_successor_keeps_its_place() {
+    meets_its_bar("equivocate", 1, 4);
+}
+
+#[test]
+fn two_censors_in_a_row_cost_under_two_seconds() {
+    meets_its_bar("censor", 0, 5);
+}
