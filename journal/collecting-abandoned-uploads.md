@@ -28,11 +28,10 @@ marks, and giving a receipt before the sync. Each failed one test in `crates/sim
 
 ## What it does not collect
 
-- Chunks of 64 KiB or less: an abandoned upload's indexes, and sometimes its last chunk. A batch that is not yet
-  certified may hold the same bytes, and the depot cannot see such batches.
+At first it left small chunks, unleased ones and those of a split project. [It takes them now](expiring-and-collecting.md). It still leaves:
+
 - The last few tens of megabytes written, until the store has indexed them, which takes more writes or a restart.
-- Chunks that the depot never leased, and those of a project that is split between two rings.
-- Anything, within 48 hours. Until there are quotas on uploads, a writer can fill the members' disks for that long.
+- Anything that was uploaded, within 48 hours. Until there are quotas on uploads, a writer can fill the members' disks for that long.
   They then decline new content, and keep voting.
 
 An upload that takes longer than 48 hours may lose its first chunks. It then fails, and saves nothing.

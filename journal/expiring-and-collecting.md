@@ -1,0 +1,77 @@
+# Expiring versions, and getting the space back
+
+Until this, every version stayed for ever, and so did every chunk of 64 KiB or less. There were three problems: which
+versions go, which chunks then go, and how a pack file shrinks. The options in the tables were weighed on paper. Only the
+last of each was built.
+
+## Which versions go
+
+Expiry changes the state, so it is part of execution, and every member and secondary pays for it on the path of a save.
+
+| | why not |
+|---|---|
+| a queue of old versions, ordered by when they expire | one more insert for every overwrite; a new limit reorders it, and a split has to sort it by path |
+| a sweep of the whole ring, all the time | reads cold nodes for ever, mostly of projects where nothing is due |
+| **a queue of projects, each swept when it is due** | reads each old version up to eight times, and is up to an eighth of the limit late |
+
+Age runs from when a version was replaced. Counted from its save, overwriting a file that is a year old would lose the old
+one at once. The time of the next newer version stands in for that, so nothing more is stored.
+
+What a save does pay for is the project's ledger, which quotas need: one small leaf for each project in a batch.
+`map_speed`, before and after e9a047b, best of five on a crowded machine, in µs for each update:
+
+| batch of | 1 | 10 | 50 | 1,000 |
+|---|---|---|---|---|
+| before | 29.9 | 18.5 | 17.7 | 14.6 |
+| after | 31.2 | 19.5 | 17.8 | 14.8 |
+
+Single runs differed by up to half, so this shows only that the cost is small. The example has one project, and no sweep that is due.
+
+## Which chunks go
+
+The census already found the chunks that no version names. It spared small ones, because a block that is not yet certified
+may save the same bytes: the disk finds its copy and writes nothing, the member votes, and then the copy is collected.
+
+| | why not |
+|---|---|
+| lease small chunks as large ones are | a write to the index for every save, on the ring's thread |
+| the ring tells the depot of its blocks | the message races with the discard, and the vote does not wait for it |
+| **pins in the store's memory** | an insert into a set for every save; a restart must make them again |
+
+A pin lasts until the ring has checkpointed past its block and the depot has heard of that. From then on a census that is under
+way counts the block as met. A state copy pins its whole range. `crates/sim/tests/retention.rs` has a scenario for each of
+these four rules, and each failed with its rule taken out. One failed before we took anything out: see
+[bugs-found.md](bugs-found.md), on the restarted member.
+
+We first thought of chunks with no lease as having nothing to lose. But a rebuilt index has forgotten its leases, and some
+may back a live receipt. It now marks every chunk that it finds, and the census gives those a full lease.
+
+## How a pack shrinks
+
+A hole frees only whole blocks, so it does nothing for a chunk of 1 KiB. A pack is rewritten once a quarter of it is waste.
+It is walked from label to label. Searching it for chunks, as a restart does with a pack's tail, could mistake a user's file
+that holds a pack for the real thing, and skip a live chunk. If anything but a label or a hole turns up, the pack stays.
+
+## Measured
+
+`keel demo -- churn FILES KIB SAVES_A_SECOND MINUTES` overwrites random files of an f = 1 project that keeps versions for 10 s,
+and then reads all of them back. Each figure is the range over the ring's four members, by `du` and resident size once a minute.
+No save and no read failed.
+
+| load | live | written over it | data folder | memory |
+|---|---|---|---|---|
+| `25000 32 60 31`, first 10 minutes | 781 MiB | | up to 1,207 MiB | 242 to 282 MiB |
+| the same run, last 11 minutes | 781 MiB | 3,488 MiB in all | 1,004 to 1,161 MiB | 237 to 272 MiB |
+| `2000 256 1 20`, `upload_minutes = 10`, last 11 minutes | 500 MiB | 300 MiB in all | 547 to 685 MiB | 207 to 243 MiB |
+
+So disks stayed under 1.6 times the live data. In a third run, `3000 16 250 3`, all four members were killed at once seven
+times while 26 packs came and went. No save failed, and every file was read back.
+
+## What it does not do
+
+- With the default lease, large files come back only 48 hours after their upload. A steady load of large overwrites levels off
+  at two days' worth, which may be far more than twice the live data.
+- A census is paced at about 1,700 versions a second. A server that drops more than that for long falls behind. It was not tried at peak load.
+- An open pack is not rewritten, so up to 128 MiB of waste waits for each part. That shows with little live data: the third
+  run ended with 160 MiB of packs for 47 MiB.
+- A download of a version that expires meanwhile may fail. It never gives wrong bytes.
