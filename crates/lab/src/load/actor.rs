@@ -215,6 +215,6 @@ impl Line<'_> {
 impl Drop for Line<'_> {
     fn drop(&mut self) {
         self.record.end_us = self.end();
-        self.actor.pen.ended(std::mem::take(&mut self.record));
+        self.actor.pen.ended(&self.record);
     }
 }

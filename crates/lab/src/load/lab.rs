@@ -101,8 +101,9 @@ impl Lab {
         while let Some(Shift { clock, duties }) = shifts.recv().await {
             for duty in duties {
                 sleep_until(clock.instant(duty.job().due)).await;
-                let (heavy, task) =
-                    (duty.job().bytes > HEAVY_BYTES, Arc::clone(&lab).while_alive(duty, clock));
+                let heavy = duty.job().bytes > HEAVY_BYTES;
+                // Boxed, or its kilobytes are copied at each stage of a task, and kept until it is joined.
+                let task = Box::pin(Arc::clone(&lab).while_alive(duty, clock));
                 if heavy {
                     tasks.spawn_blocking(move || Handle::current().block_on(task));
                 } else {

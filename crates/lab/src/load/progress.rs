@@ -33,6 +33,17 @@ impl Progress {
         }
     }
 
+    /// Takes what another has counted.
+    pub fn absorb(&mut self, other: &mut Self) {
+        let Some(since) = other.since.take() else { return };
+        self.since.get_or_insert(since);
+        (self.phase, self.now_us) = (other.phase, other.now_us);
+        self.updates.append(&mut other.updates);
+        self.reads.append(&mut other.reads);
+        self.unanswered += std::mem::take(&mut other.unanswered);
+        self.error = self.error.take().or(other.error.take());
+    }
+
     pub fn tell_if_due(&mut self) {
         let Some(took) = self.since.map(|since| since.elapsed()).filter(|took| *took >= GAP) else { return };
         let Self { phase, now_us, updates, reads, unanswered, error, .. } = std::mem::take(self);
