@@ -1,12 +1,43 @@
 //! Bytes that are cheap to share, and that decode in one copy.
 
-use std::{fmt, io, ops::Deref};
+use std::io::{self, Read};
+use std::{fmt, ops::Deref};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
+/// The most that is allocated on a peer's word alone.
+const TRUSTED_BYTES: usize = 64 * 1024;
+
+/// Of one among many.
+const LIKELY_BYTES: usize = 1024;
+
 #[derive(Clone, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Blob(pub Bytes);
+
+impl Blob {
+    /// Decodes a `Vec<Blob>` whose items share one buffer.
+    pub(crate) fn deserialize_many(reader: &mut impl io::Read) -> io::Result<Vec<Self>> {
+        let count = u32::deserialize_reader(reader)? as usize;
+        let mut lengths = Vec::with_capacity(count.min(TRUSTED_BYTES / LIKELY_BYTES));
+        let mut buffer = Vec::with_capacity(lengths.capacity() * LIKELY_BYTES);
+        for _ in 0..count {
+            lengths.push(append_one(reader, &mut buffer)?);
+        }
+        let mut buffer = Bytes::from(buffer);
+        Ok(lengths.into_iter().map(|length| Self(buffer.split_to(length))).collect())
+    }
+}
+
+/// Reads a length and that many bytes, and returns the length.
+fn append_one(reader: &mut impl io::Read, buffer: &mut Vec<u8>) -> io::Result<usize> {
+    let length = u32::deserialize_reader(reader)? as usize;
+    buffer.reserve(length.min(TRUSTED_BYTES));
+    if reader.take(length as u64).read_to_end(buffer)? < length {
+        return Err(io::Error::new(io::ErrorKind::InvalidData, "some bytes are cut short"));
+    }
+    Ok(length)
+}
 
 impl Deref for Blob {
     type Target = [u8];
@@ -43,5 +74,21 @@ impl BorshSerialize for Blob {
 impl BorshDeserialize for Blob {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
         Vec::<u8>::deserialize_reader(reader).map(Self::from)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn many_decode_as_they_were_encoded_and_not_if_cut_short() {
+        let blobs = [3, 0, 3 * TRUSTED_BYTES, 1].map(|size| Blob::from(vec![size as u8; size])).to_vec();
+        let bytes = crate::encode(&blobs);
+        assert_eq!(Blob::deserialize_many(&mut &bytes[..]).unwrap(), blobs);
+        for length in (0..24).chain(bytes.len() - 8..bytes.len()) {
+            assert!(Blob::deserialize_many(&mut &bytes[..length]).is_err());
+        }
+        assert!(Blob::deserialize_many(&mut &[0xff; 12][..]).is_err());
     }
 }

@@ -4,6 +4,8 @@ use std::{fmt, str::FromStr};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+const SMALL_BYTES: usize = 256;
+
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
 pub struct Hash(pub [u8; 32]);
 
@@ -17,7 +19,14 @@ impl Hash {
     pub fn of(domain: &str, value: &(impl BorshSerialize + ?Sized)) -> Self {
         let mut key = [0; 32];
         key[..domain.len()].copy_from_slice(domain.as_bytes());
-        Self(*blake3::keyed_hash(&key, &encode(value)).as_bytes())
+        let hash = |bytes: &[u8]| Self(*blake3::keyed_hash(&key, bytes).as_bytes());
+        // Most values are small, and need no allocation.
+        let mut buffer = [0; SMALL_BYTES];
+        let mut unused = &mut buffer[..];
+        match value.serialize(&mut unused).map(|()| unused.len()) {
+            Ok(unused) => hash(&buffer[..SMALL_BYTES - unused]),
+            Err(_) => hash(&encode(value)),
+        }
     }
 }
 

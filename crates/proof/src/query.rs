@@ -3,6 +3,8 @@
 //! An answer is a certificate and the nodes that a lookup visits. To verify it is to run the same
 //! lookup over those nodes.
 
+use std::io;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
@@ -61,8 +63,15 @@ pub enum Listed {
 }
 
 /// The encoded nodes of the Merkle map that one lookup visits.
-#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize)]
 pub struct Proof(pub Vec<Blob>);
+
+/// The nodes share one buffer.
+impl BorshDeserialize for Proof {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        Blob::deserialize_many(reader).map(Self)
+    }
+}
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Answer {

@@ -23,7 +23,11 @@ impl BorshDeserialize for MerklePath {
         if steps > PATH_STEPS {
             return Err(io::Error::new(io::ErrorKind::InvalidData, "a Merkle path is too long"));
         }
-        (0..steps).map(|_| Sibling::deserialize_reader(reader)).collect::<Result<_, _>>().map(Self)
+        let mut path = Vec::with_capacity(steps as usize);
+        for _ in 0..steps {
+            path.push(Sibling::deserialize_reader(reader)?);
+        }
+        Ok(Self(path))
     }
 }
 

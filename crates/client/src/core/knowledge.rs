@@ -54,6 +54,8 @@ pub(crate) struct Ring {
     pub save_time: Duration,
     pub gate: Gate,
     pub probation: Option<Probation>,
+    /// The certificate verified last, and against whom. The next answer often carries the same.
+    checked: Option<(Arc<Committee>, Verified<Certificate>)>,
 }
 
 #[derive(Default)]
@@ -228,7 +230,13 @@ impl Knowledge {
         }
         let committee = ring.lineage.committee_at(head.epoch);
         let committee = committee.ok_or(Invalid::Epoch { expected, found: head.epoch })?;
-        let verified = self.verifier.certificate(committee, certificate.clone())?;
+        let verified = match &ring.checked {
+            Some((by, checked)) if Arc::ptr_eq(by, committee) && **checked == *certificate => checked.clone(),
+            _ => {
+                let verified = self.verifier.certificate(committee, certificate.clone())?;
+                ring.checked.insert((Arc::clone(committee), verified)).1.clone()
+            }
+        };
         match ring.lineage.since(head.epoch).first().map(Succession::last_head) {
             None if certificate.view > ring.view => ring.lead(certificate.view, &self.directory, self.site),
             Some(last) if head != last && (head.epoch < known || head.height >= last.height) => {
@@ -306,6 +314,7 @@ impl Ring {
             save_time: Duration::ZERO,
             gate: Gate::default(),
             probation: None,
+            checked: None,
         }
     }
 
