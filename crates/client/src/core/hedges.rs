@@ -37,11 +37,19 @@ impl Hedges {
         self.heard.insert(server, now);
     }
 
-    /// Whether a read that was `asked` of this server, and was `due` by now, may go to another.
-    pub fn grant(&mut self, now: Instant, server: ServerId, asked: Instant, due: Instant) -> bool {
+    /// Whether a read that was `asked` of this server, and was `due` by now, may go to another. `patience`
+    /// stretches both free ways out, for a read that has found other servers late too.
+    pub fn grant(
+        &mut self,
+        now: Instant,
+        server: ServerId,
+        asked: Instant,
+        due: Instant,
+        patience: u32,
+    ) -> bool {
         let quiet_since = self.heard.get(&server).map_or(asked, |heard| asked.max(*heard));
-        now.since(quiet_since) >= SILENCE
-            || now.since(due) >= LONGEST_HOLD
+        now.since(quiet_since) >= SILENCE * patience
+            || now.since(due) >= LONGEST_HOLD * patience
             || self.credit.checked_sub(PRICE).map(|left| self.credit = left).is_some()
     }
 }

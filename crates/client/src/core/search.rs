@@ -51,7 +51,7 @@ impl Search {
     pub fn hedge(&mut self, turn: &mut Turn) -> Option<ServerId> {
         let (now, hedges) = (turn.now.instant, &mut turn.knowledge.hedges);
         match self.asked.last().filter(|_| self.awaited.is_some()) {
-            Some(&(server, asked)) if !hedges.grant(now, server, asked, self.due) => {
+            Some(&(server, asked)) if !hedges.grant(now, server, asked, self.due, self.patience()) => {
                 self.wake = now + HOLD;
                 return None;
             }
@@ -77,8 +77,7 @@ impl Search {
         };
         self.asked.push((choice.server, now));
         self.awaited = Some(choice.server);
-        self.due =
-            now + choice.network + choice.slack * (1 << self.silent.min(MOST_DOUBLINGS)) + self.allowance;
+        self.due = now + choice.network + choice.slack * self.patience() + self.allowance;
         self.wake = self.due;
         self.awaited
     }
@@ -114,6 +113,10 @@ impl Search {
             self.round > 0 || servers.is_down(*server) || self.asked_at(*server).is_some()
         };
         route.servers().filter(tried).collect()
+    }
+
+    fn patience(&self) -> u32 {
+        1 << self.silent.min(MOST_DOUBLINGS)
     }
 
     fn asked_at(&self, server: ServerId) -> Option<Instant> {
