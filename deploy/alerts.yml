@@ -34,6 +34,10 @@ groups:
         expr: max by (ring) (changes(keel_ring_view[30m])) > 10
         labels: { severity: ticket }
         annotations: { summary: "Ring {{ $labels.ring }} keeps changing its leader. Run `keel doctor` on its members." }
+      - alert: KeelMemberDroppedData
+        expr: sum by (server) (keel_failed_challenges_total - (keel_failed_challenges_total offset 1h or keel_failed_challenges_total * 0)) > 0
+        labels: { severity: ticket }
+        annotations: { summary: "Server {{ $labels.server }} could not show content that it must keep. Run `keel status`, and check its disk." }
       - alert: KeelInvalidMessages
         expr: increase(keel_misbehaved_total[1h]) > 0
         labels: { severity: ticket }

@@ -208,3 +208,11 @@ The storms had missed all of them, since no planned attack sends just these mess
   the user's floor for the parent and still covered both halves.
 - **Fix.** A read refuses any head whose range the client knows to be divided.
 - **Test.** `a_listing_of_the_undivided_ring_is_refused_once_the_upper_half_has_moved_on` in `crates/sim/tests/splits.rs`.
+
+## A challenge brought an expired chunk back
+
+- **Symptom.** With one member cut off from new heads, the others collected an expired chunk and then had it again.
+- **Cause.** A member fetched whatever it was challenged for and lacked. The stale member asked for the expired chunk, a
+  third had not collected it yet, and it spread again with a new lease.
+- **Fix.** A challenge only brings the census forward, which fetches what the member's own state needs.
+- **Test.** `a_challenger_that_is_behind_blames_nobody_for_what_has_expired`, in `crates/sim/tests/lost_data.rs`.

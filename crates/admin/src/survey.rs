@@ -8,7 +8,7 @@ use keel_proof::{
     Certificate, Committee, Epoch, Evidence, Lineage, Member, PublicKey, Quorum, RingId, ServerId,
 };
 use keel_proof::{Succession, Verified, Verifier, View};
-use keel_wire::admin::{Activity, Holdings, Report, SeatReport, Stocktaking};
+use keel_wire::admin::{Activity, Doubt, Holdings, Report, SeatReport, Stocktaking};
 use keel_wire::reply::Reply;
 
 use crate::{Line, Operator, Question};
@@ -17,6 +17,8 @@ pub struct Survey {
     /// The primaries that answered, and the voting key that each says it has.
     pub voting: BTreeMap<ServerId, PublicKey>,
     pub rings: BTreeMap<RingId, RingSurvey>,
+    /// What each primary says of the others.
+    pub doubts: BTreeMap<ServerId, Vec<Doubt>>,
 }
 
 #[derive(Clone)]
@@ -61,7 +63,9 @@ impl<L: Line> Operator<L> {
             unweighed.extend(ring.lineage.offshoots(Epoch(0)));
             rings.insert(ring.lineage.ring(), ring);
         }
-        Survey { voting: reports.iter().map(|(server, report)| (*server, report.voting)).collect(), rings }
+        let voting = reports.iter().map(|(server, report)| (*server, report.voting)).collect();
+        let doubts = reports.into_iter().map(|(server, report)| (server, report.doubts)).collect();
+        Survey { voting, rings, doubts }
     }
 
     fn trace_another(
@@ -118,6 +122,16 @@ impl<L: Line> Operator<L> {
                 .collect(),
             lineage,
         }
+    }
+}
+
+impl Survey {
+    /// The other members of the ring whose doubt of this server is of some kind.
+    pub fn doubters(&self, ring: &RingSurvey, server: ServerId, kind: fn(&Doubt) -> bool) -> Vec<ServerId> {
+        let doubts = |member: &ServerId| {
+            self.doubts.get(member).into_iter().flatten().any(|doubt| doubt.server == server && kind(doubt))
+        };
+        ring.committee().servers().filter(|member| *member != server).filter(doubts).collect()
     }
 }
 

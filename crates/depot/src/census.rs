@@ -11,7 +11,7 @@
 //! - The rings of a project that has split share its chunks. One of them collects for all that we hold, and
 //!   meets their versions too. A ring that we sit in and have not been told of has pinned all its chunks.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -41,6 +41,8 @@ pub struct Census {
     pass: Option<Pass>,
     /// What passes found. It is told once what they fetched is synced.
     unsynced: BTreeMap<RingId, (Ticket, Stocktaking)>,
+    /// The rings of which that was told, and not taken back.
+    counted: BTreeSet<RingId>,
     next_tick: Instant,
     salt: Hash,
     periods: Periods,
@@ -73,8 +75,8 @@ struct Needed {
 
 impl Census {
     pub fn new(salt: Hash, periods: Periods) -> Self {
-        let (last, due, unsynced, next_tick) = Default::default();
-        Self { last, due, pass: None, unsynced, next_tick, salt, periods }
+        let (last, due, unsynced, counted, next_tick) = Default::default();
+        Self { last, due, pass: None, unsynced, counted, next_tick, salt, periods }
     }
 
     /// For blocks that have become final. Their versions may lie behind a pass that is under way.
@@ -144,7 +146,16 @@ impl Census {
         if let Some(pass) = self.pass.as_mut().filter(|pass| pass.ring == ring) {
             pass.found.lacking += 1;
         }
+        self.hasten(now, ring);
+    }
+
+    /// For a ring of which a chunk was missing, since others may be.
+    pub fn hasten(&mut self, now: Instant, ring: RingId) {
         self.schedule(ring, now + AFTER_FAILURE.min(self.periods.rest));
+    }
+
+    pub fn has_counted(&self, ring: RingId) -> bool {
+        self.counted.contains(&ring)
     }
 
     pub fn poll(&mut self, now: Instant, yard: &mut Yard, out: &mut Vec<Action>) {
@@ -173,6 +184,7 @@ impl Census {
 
     pub fn on_synced(&mut self, synced: Ticket, out: &mut Vec<Action>) {
         for (ring, (_, found)) in self.unsynced.extract_if(.., |_, (ticket, _)| *ticket <= synced) {
+            self.counted.insert(ring);
             out.push(Action::Tell(Part::Ring, Event::Counted(ring, Some(found))));
         }
     }
@@ -187,6 +199,7 @@ impl Census {
     fn retract(&mut self, ring: RingId, out: &mut Vec<Action>) {
         self.doubt(ring);
         self.unsynced.remove(&ring);
+        self.counted.remove(&ring);
         out.push(Action::Tell(Part::Ring, Event::Counted(ring, None)));
     }
 

@@ -73,6 +73,10 @@ impl Fill {
         failed
     }
 
+    pub fn is_filling(&self, ring: RingId) -> bool {
+        self.gatherings.iter().any(|it| it.ring == ring) || self.queued.iter().any(|(of, ..)| *of == ring)
+    }
+
     pub fn deadline(&self) -> Option<Instant> {
         (!self.queued.is_empty() || !self.gatherings.is_empty()).then_some(self.next_tick)
     }

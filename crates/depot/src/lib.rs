@@ -9,12 +9,13 @@
 //! 3. A member that has every chunk (`gather`) leases and syncs them, and the ring part signs a receipt.
 //!
 //! In the background, a member fetches what was certified without it (`fill`), compares its chunks with
-//! the versions that need them and collects the rest (`census`), reads them back (`scrub`), and deletes those of a ring that it
-//! has left (`clearance`).
+//! the versions that need them and collects the rest (`census`), reads them back (`scrub`), checks that the
+//! other members still have theirs (`challenge`), and deletes those of a ring that it has left (`clearance`).
 
 #![warn(clippy::disallowed_methods, clippy::iter_over_hash_type)]
 
 mod census;
+mod challenge;
 mod clearance;
 mod fetch;
 mod fill;
@@ -25,6 +26,7 @@ mod seats;
 mod shelf;
 mod yard;
 
+use std::num::NonZero;
 use std::time::Duration;
 
 use keel_machine::{Action, Context, Event, Input, Instant, Machine, Now, Peer};
@@ -33,6 +35,7 @@ use keel_wire::Message;
 use keel_wire::depot::ToDepot;
 
 use census::Census;
+use challenge::Challenger;
 use clearance::Clearance;
 use fill::Fill;
 use intake::Intake;
@@ -45,6 +48,7 @@ pub struct Depot {
     fill: Fill,
     census: Census,
     scrub: Scrub,
+    challenger: Challenger,
     clearance: Clearance,
 }
 
@@ -60,6 +64,12 @@ pub struct Periods {
     pub grace: Duration,
     /// Between two steps of a census. The default comes to about 5,000 versions or chunks a second.
     pub tick: Duration,
+    /// The default goes through 40 TB of large files in a month.
+    pub scrub_bytes_per_second: NonZero<u64>,
+    /// Between two challenges, to all other members together.
+    pub challenge: Duration,
+    /// By the ring's time: how long a version has to reach every member, before any is challenged for it.
+    pub spread: Duration,
 }
 
 impl Default for Periods {
@@ -69,6 +79,9 @@ impl Default for Periods {
             rest: Duration::from_secs(3600),
             grace: Duration::from_secs(20),
             tick: Duration::from_millis(50),
+            scrub_bytes_per_second: NonZero::new(16 << 20).expect("it is not zero"),
+            challenge: Duration::from_secs(1),
+            spread: Duration::from_secs(600),
         }
     }
 }
@@ -79,7 +92,12 @@ impl Depot {
             intake: Intake::default(),
             fill: Fill::default(),
             census: Census::new(Hash::of("keel/census/1", &context.entropy), periods),
-            scrub: Scrub::new(now.instant, periods.rest),
+            scrub: Scrub::new(now.instant, &*context.disk, periods),
+            challenger: Challenger::new(
+                now.instant,
+                Hash::of("keel/challenger/1", &context.entropy),
+                periods,
+            ),
             clearance: Clearance::default(),
             yard: Yard::new(context, periods.lease),
         }
@@ -108,6 +126,7 @@ impl Depot {
                 self.census.on_left(now, lineage.committee(), &self.yard);
             }
             Event::Copied(_) | Event::Stored { .. } | Event::Counted(..) | Event::Stop => {}
+            Event::Doubts(_) | Event::Damaged(_) => {}
         }
     }
 }
@@ -121,6 +140,15 @@ impl Machine for Depot {
             }
             Input::Message(Peer::Server(from), Message::Depot(ToDepot::Member { ring, chunk, message })) => {
                 self.yard.on_transfer(now, from, ring, chunk, message, out);
+            }
+            Input::Message(Peer::Server(from), Message::Depot(ToDepot::Challenge(tag, asked))) => {
+                let stocked = || self.census.has_counted(asked.ring) && !self.fill.is_filling(asked.ring);
+                if challenge::respond(now, (from, tag), asked, stocked, &mut self.yard, out) {
+                    self.census.hasten(now, asked.ring);
+                }
+            }
+            Input::Message(Peer::Server(from), Message::Depot(ToDepot::Response(tag, response))) => {
+                self.challenger.on_response(from, tag, response, out);
             }
             Input::Event(event) => self.on_event(now, event, out),
             Input::Synced(ticket) => {
@@ -141,6 +169,7 @@ impl Machine for Depot {
             self.census.retry(now, ring, out);
         }
         self.scrub.poll(now, yard, out);
+        self.challenger.poll(now, yard, out);
         // After all that reads the shelf, which shows a discard only once it has been carried out.
         self.census.poll(now, yard, out);
         self.clearance.poll(now, yard, out);
@@ -149,7 +178,8 @@ impl Machine for Depot {
     }
 
     fn deadline(&self) -> Option<Instant> {
-        let background = [self.fill.deadline(), self.census.deadline(), Some(self.scrub.deadline())];
+        let checks = self.scrub.deadline().min(self.challenger.deadline());
+        let background = [self.fill.deadline(), self.census.deadline(), Some(checks)];
         let foreground = [self.intake.deadline(), self.yard.fetcher.deadline(), self.yard.shelf.deadline()];
         foreground.into_iter().chain(background).chain([self.clearance.deadline()]).flatten().min()
     }

@@ -1,54 +1,104 @@
-//! Reading every kept chunk back, slowly, so that damage is mended before anyone needs the bytes.
+//! Reading back every kept chunk and then every ring's Merkle map, slowly, so that damage is mended before
+//! anyone needs the bytes.
+//!
+//! A round may take a month, so its place is noted on the disk, and it goes on from there after a restart.
 
 use std::time::Duration;
 
-use keel_machine::{Action, Instant, Notice};
+use borsh::{BorshDeserialize, BorshSerialize};
+use keel_machine::{Action, Disk, Event, Instant, Notice, Part, Write};
 use keel_proof::content::ChunkId;
+use keel_proof::state::Bookmark;
+use keel_proof::{RingId, encode};
 
+use crate::Periods;
 use crate::yard::Yard;
 
-/// 16 MiB or 320 chunks a second, which goes through 40 TB of large files in a month.
-const TICK: Duration = Duration::from_millis(50);
-const TICK_BYTES: u64 = 16 * 1024 * 1024 / 20;
-const TICK_CHUNKS: usize = 16;
+/// A step stops at the first of these. A shorter one is paid for as if it had all the bytes.
+const STEP_BYTES: u64 = 16 * 1024 * 1024 / 20;
+const STEP_CHUNKS: usize = 16;
+const STEP_ENTRIES: usize = 256;
 
 /// A server that has just started has better things to do.
 const AFTER_START: Duration = Duration::from_secs(5);
+const NOTE_EVERY: Duration = Duration::from_secs(10);
 
 pub struct Scrub {
-    read_to: Option<ChunkId>,
-    next_tick: Instant,
-    rest: Duration,
+    place: Place,
+    /// What the disk has, and when it may next be told.
+    noted: (Place, Instant),
+    next_step: Instant,
+    periods: Periods,
 }
 
+#[derive(Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+enum Place {
+    /// After this chunk.
+    Chunks(Option<ChunkId>),
+    /// In this ring's map, or at the start of the next if we do not hold it.
+    Map(RingId, Bookmark),
+}
+
+const START: Place = Place::Chunks(None);
+
 impl Scrub {
-    pub fn new(now: Instant, rest: Duration) -> Self {
-        Self { read_to: None, next_tick: now + AFTER_START, rest }
+    pub fn new(now: Instant, disk: &dyn Disk, periods: Periods) -> Self {
+        let place = disk.scrubbed().and_then(|note| borsh::from_slice(&note).ok()).unwrap_or(START);
+        Self { noted: (place.clone(), now + NOTE_EVERY), place, next_step: now + AFTER_START, periods }
     }
 
     pub fn poll(&mut self, now: Instant, yard: &mut Yard, out: &mut Vec<Action>) {
-        if now < self.next_tick {
+        if now < self.next_step {
             return;
         }
-        let mut bytes = 0;
-        for (chunk, kept) in yard.shelf.disk.kept_after(self.read_to.take(), TICK_CHUNKS) {
-            if bytes >= TICK_BYTES {
-                break;
-            }
-            self.read_to = Some(chunk);
-            // Reading forgets a damaged chunk, so read none that we could not then ask anyone for.
-            let Some(ring) = yard.seats.ring_of(chunk.project) else { continue };
-            bytes += kept.size;
-            if yard.shelf.disk.chunk(&chunk).is_none() {
-                out.push(Action::Notice(Notice::Rare(ring, "chunk damaged")));
-                yard.mend(now, ring, chunk);
-            }
+        let bytes;
+        (self.place, bytes) = match &self.place {
+            Place::Chunks(after) => read_chunks(now, *after, yard, out),
+            Place::Map(ring, from) => read_map(*ring, from, yard, out),
+        };
+        let pause = bytes.max(STEP_BYTES) as f64 / self.periods.scrub_bytes_per_second.get() as f64;
+        let finished = self.place == START;
+        self.next_step = now + if finished { self.periods.rest } else { Duration::from_secs_f64(pause) };
+        if self.place != self.noted.0 && (finished || self.noted.1 <= now) {
+            self.noted = (self.place.clone(), now + NOTE_EVERY);
+            out.push(Action::Write(Write::Scrubbed(encode(&self.place).into())));
         }
-        let pause = TICK.mul_f64(bytes.max(TICK_BYTES) as f64 / TICK_BYTES as f64);
-        self.next_tick = now + if self.read_to.is_some() { pause } else { self.rest };
     }
 
     pub fn deadline(&self) -> Instant {
-        self.next_tick
+        self.next_step
+    }
+}
+
+/// Gives the next place, and the bytes read.
+fn read_chunks(now: Instant, after: Option<ChunkId>, yard: &mut Yard, out: &mut Vec<Action>) -> (Place, u64) {
+    let (mut next, mut bytes) = (Place::Map(RingId::CATALOG, Bookmark::default()), 0);
+    for (chunk, kept) in yard.shelf.disk.kept_after(after, STEP_CHUNKS) {
+        if bytes >= STEP_BYTES {
+            break;
+        }
+        next = Place::Chunks(Some(chunk));
+        // Reading forgets a damaged chunk, so read none that we could not then ask anyone for.
+        let Some(ring) = yard.seats.ring_of(chunk.project) else { continue };
+        bytes += kept.size;
+        if !yard.shelf.disk.is_sound(&chunk) {
+            out.push(Action::Notice(Notice::Rare(ring, "chunk damaged")));
+            yard.mend(now, ring, chunk);
+        }
+    }
+    (next, bytes)
+}
+
+fn read_map(ring: RingId, from: &Bookmark, yard: &Yard, out: &mut Vec<Action>) -> (Place, u64) {
+    let later = yard.seats.rings().find(|other| *other > ring);
+    let next_ring = later.map_or(START, |ring| Place::Map(ring, Bookmark::default()));
+    match yard.seats.get(ring).map(|snapshot| snapshot.state.read_back(from, STEP_ENTRIES)) {
+        Some(Ok((bytes, rest))) => (rest.map_or(next_ring, |rest| Place::Map(ring, rest)), bytes as u64),
+        // The tree's copy checks the whole map.
+        Some(Err(_)) => {
+            out.push(Action::Tell(Part::Tree, Event::Damaged(ring)));
+            (next_ring, 0)
+        }
+        None => (next_ring, 0),
     }
 }

@@ -42,6 +42,11 @@ impl Seats {
         self.snapshots.get(&ring)
     }
 
+    /// In rising order.
+    pub fn rings(&self) -> impl Iterator<Item = RingId> {
+        self.snapshots.keys().copied()
+    }
+
     pub fn leave(&mut self, ring: RingId) {
         self.snapshots.remove(&ring);
     }

@@ -56,6 +56,8 @@ pub enum Write {
     Nodes(RingId, Vec<(Hash, Blob)>),
     /// Releases a ring's pins. Deletes its checkpoint and all its nodes, once this part's earlier checkpoints are stored.
     Abandon(RingId),
+    /// Replaces the note of how far the scrub has come. A crash may bring back an earlier one.
+    Scrubbed(Blob),
 }
 
 #[derive(Clone, Debug)]

@@ -7,7 +7,7 @@ use keel_proof::state::State;
 use keel_proof::{Block, Certificate, Directory, Epoch, Invalid, Lineage, ProjectId, RingId, ServerId, Time};
 use keel_proof::{Head, Succession, Verified, View};
 use keel_wire::Tag;
-use keel_wire::admin::Stocktaking;
+use keel_wire::admin::{Doubt, Stocktaking};
 
 use crate::{Context, Peer};
 
@@ -58,6 +58,10 @@ pub enum Event {
     Directory(Arc<Directory>),
     /// Depot to ring: it has gone through all the ring's versions; or, with `None`, it must do so again.
     Counted(RingId, Option<Stocktaking>),
+    /// Depot to ring, for its reports: all the members that it doubts now.
+    Doubts(Vec<Doubt>),
+    /// Depot to tree: a node of this ring's map is missing or damaged.
+    Damaged(RingId),
     /// Ring to tree and depot: the ring has certified a head without this server, which wants no seat in
     /// it. Its data is to be deleted.
     Left(Lineage),
@@ -70,6 +74,8 @@ pub enum Event {
 pub enum Notice {
     /// A peer sent something that an honest one would not have.
     Misbehaved { peer: Peer, why: Invalid },
+    /// Another member could not show a chunk that it must keep. Its disk may be to blame.
+    FailedChallenge(RingId, ServerId),
     /// This member began a view. It may not be fit to vote yet.
     View { ring: RingId, epoch: Epoch, view: View, leader: ServerId },
     /// This member voted for the first time since it started.

@@ -102,6 +102,16 @@ pub trait Disk: Send + Sync {
     /// Checked against its hash. A damaged chunk is forgotten, and is `None`.
     fn chunk(&self, id: &ChunkId) -> Option<Blob>;
 
+    /// As [`Self::chunk`], for a kept chunk, but past every cache.
+    fn is_sound(&self, id: &ChunkId) -> bool {
+        self.chunk(id).is_some()
+    }
+
+    /// The last [`Write::Scrubbed`].
+    fn scrubbed(&self) -> Option<Blob> {
+        None
+    }
+
     /// `None` unless the chunk is kept for good, rather than cached. It is not read.
     fn kept(&self, id: &ChunkId) -> Option<Kept>;
 

@@ -8,7 +8,7 @@ use keel_machine::{Action, Context, Event, Input, Instant, Machine, Notice, Now,
 use keel_proof::{Attestation, Claim, Hash, Receipt, RingId, Seal, SecretKey, ServerId};
 use keel_proof::{Epoch, Lineage, Succession};
 use keel_wire::Message;
-use keel_wire::admin::Report;
+use keel_wire::admin::{Doubt, Report};
 use keel_wire::reply::{Declined, Reply};
 use keel_wire::ring::{Progress, ToMember, ToRing};
 use keel_wire::tree::ToTree;
@@ -46,6 +46,8 @@ pub struct Primary {
     started: bool,
     /// What recovery pinned, until the first step passes it on.
     pins: Vec<Action>,
+    /// The depot's, for our reports.
+    doubts: Vec<Doubt>,
 }
 
 struct Shared {
@@ -97,6 +99,7 @@ impl Primary {
             stop_at: None,
             started: false,
             pins: Vec::new(),
+            doubts: Vec::new(),
         };
         // Recovery only repeats what was done before, so its actions are dropped. Pins do not last, though.
         let mut repeated = Vec::new();
@@ -140,7 +143,7 @@ impl Primary {
                     .and_modify(|seat| seat.on_await(step, link, asker, request, early));
             }
             (Peer::Client(link), ToRing::Survey(tag)) => {
-                step.reply(link, tag, report(step, self.seats.values()))
+                step.reply(link, tag, report(step, self.seats.values(), &self.doubts))
             }
             (Peer::Client(link), ToRing::Obey(tag, instruction)) => {
                 open_offshoot(&mut self.seats, step, instruction.ring, &instruction.successions);
@@ -148,7 +151,7 @@ impl Primary {
                     return step.reply(link, tag, Reply::Declined(Declined::NotHere(Vec::new())));
                 };
                 let reply = match seat.obey(step, *instruction) {
-                    Ok(()) => report(step, [&*seat]),
+                    Ok(()) => report(step, [&*seat], &self.doubts),
                     Err(why) => {
                         Reply::Declined(Declined::Invalid(seat.progress(step).epoch, why.to_string()))
                     }
@@ -206,6 +209,7 @@ impl Primary {
             Event::Counted(ring, stocktaking) => {
                 self.seats.entry(ring).and_modify(|seat| seat.on_counted(stocktaking));
             }
+            Event::Doubts(doubts) => self.doubts = doubts,
             Event::Stop => {
                 self.seats.values_mut().for_each(Seat::step_down);
                 self.stop_at = Some(now.instant + LINGER);
@@ -342,9 +346,9 @@ impl Machine for Primary {
     }
 }
 
-fn report<'a>(step: &Step, seats: impl IntoIterator<Item = &'a Seat>) -> Reply {
+fn report<'a>(step: &Step, seats: impl IntoIterator<Item = &'a Seat>, doubts: &[Doubt]) -> Reply {
     let seats = seats.into_iter().map(|seat| seat.report(step)).collect();
-    Reply::Report(Box::new(Report { voting: step.sealer.key().public(), seats }))
+    Reply::Report(Box::new(Report { voting: step.sealer.key().public(), seats, doubts: doubts.to_vec() }))
 }
 
 fn open_seat<'a>(

@@ -32,6 +32,8 @@ pub struct Config {
     /// How long uploaded content is kept even if no version needs it. An upload may take, or be resumed within,
     /// this long. At least 10.
     pub upload_minutes: u64,
+    /// How fast a primary reads back what it stores, to find damage.
+    pub scrub_bytes_per_second: NonZero<u64>,
 }
 
 impl Default for Config {
@@ -45,6 +47,7 @@ impl Default for Config {
             memory_bytes: 0,
             threads: 0,
             upload_minutes: Periods::default().lease.as_secs() / 60,
+            scrub_bytes_per_second: Periods::default().scrub_bytes_per_second,
         }
     }
 }
@@ -87,6 +90,7 @@ impl Config {
     pub(crate) fn periods(&self) -> Periods {
         Periods {
             lease: Duration::from_secs(self.upload_minutes.max(10).saturating_mul(60)),
+            scrub_bytes_per_second: self.scrub_bytes_per_second,
             ..Periods::default()
         }
     }

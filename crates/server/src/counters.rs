@@ -56,6 +56,11 @@ impl Counters {
             Notice::Misbehaved { peer: Peer::Client(_), why } if worth_logging("bad_requests") => {
                 tracing::warn!("a client sent something invalid: {why}");
             }
+            Notice::FailedChallenge(ring, server)
+                if worth_logging(&format!("failed_challenges.{server}")) =>
+            {
+                tracing::warn!(%ring, %server, "could not show a chunk that it must keep");
+            }
             Notice::Rare(ring, what) if worth_logging(&format!("rare.{what}")) => {
                 tracing::info!(%ring, "{what}")
             }

@@ -5,6 +5,7 @@
 
 use std::time::Duration;
 
+use keel_depot::Periods;
 use keel_proof::{Administrators, Founding, Hash, Member, RingId, RingPlan, Role, SecretKey, Server};
 use keel_proof::{ServerId, Site, SiteId, Time};
 
@@ -29,8 +30,7 @@ pub struct Shape {
     pub round_trips_ms: Option<Vec<Vec<u16>>>,
     pub sign_time: Duration,
     pub sync_time: Duration,
-    /// A long one stands in for a ring with very many versions.
-    pub census_tick: Duration,
+    pub periods: Periods,
 }
 
 impl Shape {
@@ -45,7 +45,14 @@ impl Shape {
             round_trips_ms: None,
             sign_time: Duration::ZERO,
             sync_time: Duration::from_millis(1),
-            census_tick: Duration::from_millis(50),
+            periods: Periods {
+                // The shortest that the depot allows, so that a scenario can outlast a lease.
+                lease: Duration::from_secs(600),
+                rest: Duration::from_secs(10),
+                grace: Duration::ZERO,
+                spread: Duration::from_secs(60),
+                ..Periods::default()
+            },
         }
     }
 

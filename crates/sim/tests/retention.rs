@@ -17,7 +17,8 @@ fn secs(seconds: u64) -> Duration {
 }
 
 fn cluster(seed: u64, census_tick: Duration, settings: Settings) -> Sim {
-    let shape = Shape { secondaries: Vec::new(), census_tick, ..Shape::tolerating(1) };
+    let mut shape = Shape { secondaries: Vec::new(), ..Shape::tolerating(1) };
+    shape.periods.tick = census_tick;
     let mut sim = Sim::new(seed, shape, Detail::Nothing);
     let call = sim.ask(0, Ask::Administer(sim.file(""), Op::Configure(settings)));
     saved(&mut sim, call);

@@ -38,6 +38,8 @@ pub enum Table {
     Losses,
     /// The ancestors whose nodes each new offshoot still reads.
     Loans,
+    /// One note, of how far the scrub has come.
+    Scrub,
 }
 
 /// Clones share one index.

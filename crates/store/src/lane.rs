@@ -13,6 +13,7 @@ use keel_proof::content::ChunkId;
 
 use crate::background::Chore;
 use crate::chunks::{Packer, Place};
+use crate::index::Table;
 use crate::log::{Folder, Log};
 use crate::queue::Queue;
 use crate::syncer::Syncer;
@@ -122,6 +123,11 @@ impl Lane {
             Write::Lease(id, _) => self.packer.adopt(id)?,
             Write::Pin(..) | Write::Unpin(..) | Write::Discard(..) => {}
             Write::Abandon(ring) => self.checkpoints.push(Chore::Abandon(ring)),
+            Write::Scrubbed(note) => {
+                let mut batch = self.shared.index.batch();
+                batch.insert(Table::Scrub, &(), &note);
+                batch.commit()?;
+            }
             Write::Cache(id, bytes) => self.cached.push((id, bytes)),
             Write::Nodes(ring, nodes) => {
                 self.unsynced_nodes = true;

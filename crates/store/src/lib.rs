@@ -47,7 +47,7 @@ pub use error::Error;
 use checkpoint::Checkpointer;
 use chunks::{Cache, Compactor, Hot, Kept};
 use device::Device;
-use index::Index;
+use index::{Index, Table};
 use lane::{Job, Lane};
 use log::{Folder, Log};
 use nodes::Nodes;
@@ -150,7 +150,7 @@ impl Store {
             Write::Pin(ring, time, pinned) => return kept.with_pins(|pins| pins.pin(*ring, *time, pinned)),
             Write::Unpin(ring, before) => return kept.with_pins(|pins| pins.release(*ring, *before)),
             Write::Abandon(ring) => kept.with_pins(|pins| pins.release(*ring, Time(u64::MAX))),
-            Write::Record(_) | Write::Mark | Write::Forget => {}
+            Write::Record(_) | Write::Mark | Write::Forget | Write::Scrubbed(_) => {}
         }
         let weight = lane::weight(&write);
         queue.push(Job::Write(write), weight, false);
@@ -234,6 +234,14 @@ impl Disk for Store {
             self.hot.insert(*id, bytes.clone());
             Some(bytes)
         })
+    }
+
+    fn is_sound(&self, id: &ChunkId) -> bool {
+        self.shared.kept.read(id).is_some()
+    }
+
+    fn scrubbed(&self) -> Option<Blob> {
+        self.shared.index.get(Table::Scrub, &())
     }
 
     fn kept(&self, id: &ChunkId) -> Option<keel_machine::Kept> {

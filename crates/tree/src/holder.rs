@@ -143,6 +143,11 @@ impl Holder {
                     holding.on_behind(&mut turn, &lineage, damaged);
                 }
             }
+            Event::Damaged(ring) => {
+                if let Some((holding, mut turn)) = self.enter(now, ring, out) {
+                    holding.on_scrubbed_damage(&mut turn);
+                }
+            }
             Event::Left(lineage) => {
                 let ring = lineage.committee().ring;
                 match self.holdings.get_mut(&ring).filter(|_| ring == RingId::CATALOG) {

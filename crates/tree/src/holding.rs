@@ -176,6 +176,13 @@ impl Holding {
         self.copy_as_member(turn, damaged);
     }
 
+    /// The scrub may have read a ring that we have since left, or a state that a copy is replacing.
+    pub fn on_scrubbed_damage(&mut self, turn: &mut Turn) {
+        if self.rooted_until.is_some() && self.current && self.transfer.is_none() {
+            self.on_damage(turn);
+        }
+    }
+
     /// Our ring part no longer holds the catalog, so we follow it from where that left off.
     pub fn on_left(&mut self, lineage: &Lineage) {
         self.learn(lineage);

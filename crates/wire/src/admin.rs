@@ -4,7 +4,8 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use keel_proof::{
-    Certificate, Epoch, Evidence, Height, Mandate, PublicKey, Quorum, RingId, Succession, Time, View,
+    Certificate, Epoch, Evidence, Height, Mandate, PublicKey, Quorum, RingId, ServerId, Succession, Time,
+    View,
 };
 
 /// A mandate for one ring, with what the server may need to know first.
@@ -22,6 +23,17 @@ pub struct Instruction {
 pub struct Report {
     pub voting: PublicKey,
     pub seats: Vec<SeatReport>,
+    pub doubts: Vec<Doubt>,
+}
+
+/// One server's word on how another has met its challenges for content.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Doubt {
+    pub server: ServerId,
+    /// Since it last passed many in a row.
+    pub failed: u64,
+    /// It has not answered many in a row, or only with excuses.
+    pub evasive: bool,
 }
 
 /// The successions, quorums and evidence can be verified. The rest is the server's own word.

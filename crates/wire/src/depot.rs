@@ -1,8 +1,8 @@
 //! Messages to the part of a primary that takes in large content and gives receipts for it.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use keel_proof::content::{ChunkId, Content};
-use keel_proof::{Blob, Epoch, Hash, Pass, ProjectId, RingId, ServerId};
+use keel_proof::content::{ChunkId, Content, Slice};
+use keel_proof::{Blob, Epoch, Hash, Height, Pass, ProjectId, RingId, ServerId, Time};
 
 use crate::{Lane, Tag};
 
@@ -14,7 +14,14 @@ pub enum ToDepot {
     /// From a client, which must be one of the project's writers.
     Upload(Uploader, Step),
     /// From another member of the ring.
-    Member { ring: RingId, chunk: ChunkId, message: Transfer },
+    Member {
+        ring: RingId,
+        chunk: ChunkId,
+        message: Transfer,
+    },
+    /// From another member: show that you still have this.
+    Challenge(Tag, Challenge),
+    Response(Tag, Response),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -60,13 +67,34 @@ pub enum Transfer {
     Lack,
 }
 
+/// One byte of a chunk of a kept version.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Challenge {
+    pub ring: RingId,
+    pub chunk: ChunkId,
+    pub offset: u64,
+    /// When the version was saved.
+    pub saved: Time,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Response {
+    Slice(Slice),
+    /// With the sender's head, at which the version may have expired.
+    Lack(Height),
+    /// The sender is behind, or is still fetching the ring's content.
+    NotYet,
+}
+
 impl ToDepot {
     /// What steers the content does not queue behind it.
     pub fn lane(&self) -> Lane {
         match self {
             Self::Upload(_, Step::Put { .. })
             | Self::Member { message: Transfer::Push { .. } | Transfer::Here(_), .. } => Lane::Bulk,
-            Self::Upload(..) | Self::Member { .. } => Lane::Batches,
+            Self::Upload(..) | Self::Member { .. } | Self::Challenge(..) | Self::Response(..) => {
+                Lane::Batches
+            }
         }
     }
 }

@@ -49,6 +49,14 @@ impl<F: Fetch> Reader<F> {
         Ok(found.map(|item| (item.key().to_vec(), Cursor::new(item.link()))))
     }
 
+    /// The name of the section that [`Cursor::pick`] comes to.
+    pub(crate) fn pick_section(
+        &mut self,
+        choose: impl FnMut(usize) -> usize,
+    ) -> Result<Option<Vec<u8>>, MissingNode> {
+        Ok(self.sections.pick(&mut self.fetch, choose)?.map(|item| item.key().to_vec()))
+    }
+
     pub(crate) fn get<T: BorshDeserialize>(
         &mut self,
         section: &[u8],
@@ -119,18 +127,31 @@ impl Cursor {
         fetch: &mut impl Fetch,
         share: u16,
     ) -> Result<(u64, Option<Item<'_>>), MissingNode> {
-        let Some(root) = &self.root else { return Ok((0, None)) };
+        let (mut share, mut items) = (usize::from(share), u64::from(self.root.is_some()));
+        let item = self.pick(fetch, |entries| {
+            let scaled = share * entries;
+            (share, items) = (scaled & 0xffff, items.saturating_mul(entries as u64));
+            scaled >> 16
+        })?;
+        Ok((items, item))
+    }
+
+    /// Goes down from the root. `choose` is told how many entries each node has, and names one.
+    pub(crate) fn pick(
+        &mut self,
+        fetch: &mut impl Fetch,
+        mut choose: impl FnMut(usize) -> usize,
+    ) -> Result<Option<Item<'_>>, MissingNode> {
+        let Some(root) = &self.root else { return Ok(None) };
         self.path = vec![(fetch.fetch(root)?, 0)];
-        let (mut share, mut items) = (usize::from(share), 1u64);
         while let Some((node, index)) = self.path.last_mut() {
-            (*index, share) = ((share * node.len()) >> 16, (share * node.len()) & 0xffff);
-            items = items.saturating_mul(node.len() as u64);
+            *index = choose(node.len());
             if node.level() == 0 {
                 break;
             }
             self.enter_child(fetch)?;
         }
-        Ok((items, self.item()))
+        Ok(self.item())
     }
 
     /// Goes to where `key` belongs in its leaf, and keeps the part of the path that leads there too.

@@ -1,5 +1,7 @@
 //! The content that a state refers to, for those who copy, check or collect it.
 
+use borsh::{BorshDeserialize, BorshSerialize};
+
 use super::State;
 use super::schema::versions_of;
 use crate::content::Content;
@@ -8,10 +10,10 @@ use crate::{KeyRange, ProjectId, Version};
 
 /// Where a walk over a state's versions goes on. It may go on in a later state, but then misses what was
 /// put behind it. The default is the start.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Bookmark {
-    section: Vec<u8>,
-    key: Vec<u8>,
+    pub(super) section: Vec<u8>,
+    pub(super) key: Vec<u8>,
 }
 
 type Contents = Vec<(ProjectId, Content)>;

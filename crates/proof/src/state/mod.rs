@@ -5,6 +5,7 @@ mod contents;
 mod halves;
 mod lookup;
 mod schema;
+mod spot_checks;
 mod upkeep;
 
 use std::sync::Arc;
@@ -17,6 +18,7 @@ use crate::{Listed, RequestKey, Right, RingId, Version};
 pub use changes::Changes;
 pub use contents::{Bookmark, contents_of};
 pub use schema::Note;
+pub use spot_checks::Specimen;
 pub use upkeep::{Reached, Sweep};
 
 /// One immutable version of the state. Clones are cheap, and may be read from any thread.

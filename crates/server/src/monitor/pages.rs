@@ -60,8 +60,19 @@ impl Findings {
             "Messages a link had no room for",
             named("messages_dropped"),
         );
-        let rare = counts.iter().filter_map(|(name, count)| Some((name.strip_prefix("rare.")?, count)));
-        let rare = rare.map(|(what, count)| (format!("{{what={what:?}}}"), count));
+        let labelled = |prefix, label| {
+            let under =
+                counts.iter().filter_map(move |(name, count)| Some((name.strip_prefix(prefix)?, count)));
+            under.map(move |(value, count)| (format!("{{{label}={value:?}}}"), count))
+        };
+        let failed = labelled("failed_challenges.", "server");
+        page.family(
+            "failed_challenges_total",
+            "counter",
+            "Chunks that another member could not show",
+            failed,
+        );
+        let rare = labelled("rare.", "what");
         page.family("events_total", "counter", "Things that do not happen in a healthy ring", rare);
         page.0
     }

@@ -51,6 +51,7 @@ struct Contents {
     /// Of the checkpoints that verified at the last start, or were made since.
     heights: BTreeMap<RingId, Height>,
     nearly_full: bool,
+    scrubbed: Option<Blob>,
 }
 
 #[derive(Clone, Default)]
@@ -107,6 +108,7 @@ impl SimulatedDisk {
                 contents.cache.truncate(CACHED_CHUNKS - 1);
                 contents.cache.push_front((*id, bytes.clone()));
             }
+            Write::Scrubbed(note) => contents.scrubbed = Some(note.clone()),
             Write::Abandon(ring) => {
                 contents.nodes.retain(|(of, _), _| of != ring);
                 contents.checkpoints.remove(ring);
@@ -205,6 +207,16 @@ impl SimulatedDisk {
         }
     }
 
+    pub fn drop_chunks(&self) {
+        self.contents.lock().chunks.clear();
+    }
+
+    /// Gives how many there were.
+    pub fn drop_nodes_with(&self, text: &str) -> usize {
+        let has_text = |node: &Node| node.bytes().windows(text.len()).any(|bytes| bytes == text.as_bytes());
+        self.contents.lock().nodes.extract_if(.., |_, node| has_text(node)).count()
+    }
+
     fn flip_a_byte_of_the_log(&self, dice: &mut Dice) -> Option<()> {
         let mut files = self.log.clone();
         let file = dice.shuffled(files.list().ok()?).pop()?;
@@ -246,6 +258,10 @@ impl Disk for SimulatedDisk {
     fn kept_after(&self, after: Option<ChunkId>, limit: usize) -> Vec<(ChunkId, Kept)> {
         let range = (after.map_or(Bound::Unbounded, Bound::Excluded), Bound::Unbounded);
         self.contents.lock().chunks.range(range).take(limit).map(|(id, chunk)| (*id, chunk.kept())).collect()
+    }
+
+    fn scrubbed(&self) -> Option<Blob> {
+        self.contents.lock().scrubbed.clone()
     }
 
     fn nearly_full(&self) -> bool {

@@ -47,7 +47,7 @@ impl Sim {
                 context,
                 disk,
                 &host.adversary,
-                self.shape.census_tick,
+                self.shape.periods,
                 dice,
                 &mut effects,
             ));
@@ -157,6 +157,20 @@ impl Sim {
     pub fn fill_disk(&mut self, server: ServerId) {
         self.tell_of(format_args!("s{server}'s disk is nearly full"));
         self.change(server, |host| host.disk.fill());
+    }
+
+    /// The server runs on, and is told nothing.
+    pub fn drop_chunks(&mut self, server: ServerId) {
+        self.tell_of(format_args!("s{server}'s disk drops every chunk"));
+        self.suspects.damaged.insert(server);
+        self.change(server, |host| host.disk.drop_chunks());
+    }
+
+    /// The server runs on, and is told nothing. Gives how many Merkle nodes had this text.
+    pub fn drop_nodes_with(&mut self, server: ServerId, text: &str) -> usize {
+        self.tell_of(format_args!("s{server}'s disk drops the nodes with {text:?}"));
+        self.suspects.damaged.insert(server);
+        self.hosts[server.0 as usize].disk.drop_nodes_with(text)
     }
 
     /// The server runs on.

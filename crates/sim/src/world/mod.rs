@@ -212,6 +212,10 @@ impl Sim {
                 );
                 self.leaders.insert((ring, server), leader);
             }
+            Notice::FailedChallenge(ring, member) => {
+                self.say(Detail::Faults, format_args!("s{server} ring {ring}: s{member} failed a challenge"));
+                *self.rare.entry("found a member without a chunk").or_default() += 1;
+            }
             Notice::SteppedDown => self.kill(server),
             Notice::FirstVote(ring, _) => {
                 self.say(Detail::Faults, format_args!("s{server} ring {ring}: votes"))

@@ -17,10 +17,6 @@ use keel_tree::Holder;
 use super::disk::SimulatedDisk;
 use crate::Dice;
 
-/// The shortest that the depot allows, so that a scenario can outlast a lease.
-const LEASE: Duration = Duration::from_secs(600);
-const REST: Duration = Duration::from_secs(10);
-
 /// What a poll costs, so that a machine that is always due still lets time pass.
 const POLL_TIME: Duration = Duration::from_micros(20);
 
@@ -78,7 +74,7 @@ impl Process {
         context: Context,
         disk: SimulatedDisk,
         adversary: &Adversary,
-        census_tick: Duration,
+        periods: Periods,
         mut dice: Dice,
         out: &mut Vec<Effect>,
     ) -> Self {
@@ -87,7 +83,6 @@ impl Process {
             vec![(Part::Tree, Box::new(Holder::new(context.clone(), &recovered, now)))];
         if context.directory.servers[&context.me].role == Role::Primary {
             machines.push((Part::Ring, Box::new(Primary::new(context.clone(), &recovered, now))));
-            let periods = Periods { lease: LEASE, rest: REST, grace: Duration::ZERO, tick: census_tick };
             machines.push((Part::Depot, Box::new(Depot::new(context.clone(), now, periods))));
         }
         out.extend(machines.iter().map(|(part, _)| Effect::Later(Duration::ZERO, Task::Poll(*part))));

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use keel_admin::{Operator, Progress, Remote, RingSurvey, Stage, Survey};
 use keel_proof::{RingId, Role, Server, ServerId, Time};
-use keel_wire::admin::{Activity, Holdings};
+use keel_wire::admin::{Activity, Doubt, Holdings};
 use serde::Serialize;
 
 use crate::commands::admin::words;
@@ -210,10 +210,38 @@ impl Judge<'_> {
                 }
                 _ => self.find(Severity::Degraded, false, Some(ring), format!("{name} {doing}")),
             }
+            if is_member {
+                self.challenges(
+                    surveyed,
+                    server,
+                    |doubt| doubt.failed > 0,
+                    "has lost content; check its disk",
+                );
+            }
+            if is_member && matches!(stage, Stage::Voting) {
+                self.challenges(
+                    surveyed,
+                    server,
+                    |doubt| doubt.evasive,
+                    "does not show its content when asked",
+                );
+            }
             if is_member && surveyed.evidence.contains_key(&server) {
                 let text = format!("{name} was caught lying; see `keel admin evidence list`, and replace it");
                 self.find(Severity::Degraded, true, Some(ring), text);
             }
+        }
+    }
+
+    /// Up to f members may be slandering it.
+    fn challenges(&mut self, surveyed: &RingSurvey, server: ServerId, kind: fn(&Doubt) -> bool, what: &str) {
+        let (directory, committee) = (self.operator.directory(), surveyed.committee());
+        let doubters = self.survey.doubters(surveyed, server, kind);
+        let severity = if doubters.len() > committee.faults() { Severity::Degraded } else { Severity::Fine };
+        if !doubters.is_empty() {
+            let names = Vec::from_iter(doubters.into_iter().map(|it| directory.server_name(it))).join(", ");
+            let text = format!("according to {names}, {} {what}", directory.server_name(server));
+            self.find(severity, false, Some(committee.ring), text);
         }
     }
 

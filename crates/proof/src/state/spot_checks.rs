@@ -1,0 +1,73 @@
+//! Reading a state to check a disk: all of it in turn, or a version at random.
+
+use super::schema::versions_of;
+use super::{Bookmark, State};
+use crate::content::Content;
+use crate::map::MissingNode;
+use crate::{KeyRange, ProjectId, Time, Version};
+
+/// A kept version that has content.
+#[derive(Clone, Debug)]
+pub struct Specimen {
+    pub project: ProjectId,
+    pub content: Content,
+    pub saved: Time,
+    place: Bookmark,
+}
+
+impl State {
+    /// Fetches the nodes of the next `limit` entries, of any kind. Gives their bytes, and where to go on.
+    pub fn read_back(&self, from: &Bookmark, limit: usize) -> Result<(usize, Option<Bookmark>), MissingNode> {
+        let (mut reader, mut steps, mut next_section) = (self.0.reader(), 0, from.section.clone());
+        while let Some((section, mut cursor)) = reader.section_from(&next_section)? {
+            let start = if section == from.section { from.key.as_slice() } else { &[] };
+            let mut item = cursor.seek(&mut reader, start)?;
+            while let Some(entry) = item {
+                if steps >= limit.max(1) {
+                    let key = entry.key().to_vec();
+                    return Ok((reader.fetched_bytes(), Some(Bookmark { section, key })));
+                }
+                steps += 1;
+                item = cursor.next(&mut reader)?;
+            }
+            next_section = [section.as_slice(), &[0]].concat();
+        }
+        Ok((reader.fetched_bytes(), None))
+    }
+
+    /// Some project's version, as `choose` decides among so many at each node. `None` if it leads to no content.
+    pub fn specimen(
+        &self,
+        range: &KeyRange,
+        mut choose: impl FnMut(usize) -> usize,
+    ) -> Result<Option<Specimen>, MissingNode> {
+        let mut reader = self.0.reader();
+        let Some(section) = reader.pick_section(&mut choose)? else { return Ok(None) };
+        let Some(project) = versions_of(&section) else { return Ok(None) };
+        let mut versions = reader.section(&section)?;
+        let Some(item) = versions.pick(&mut reader, choose)? else { return Ok(None) };
+        let Version { content, time: saved, .. } = item.decode()?;
+        let place = Bookmark { section, key: item.key().to_vec() };
+        let specimen = content.map(|content| Specimen { project, content, saved, place });
+        Ok(specimen.filter(|specimen| specimen.is_within(range)))
+    }
+
+    /// For a specimen of an earlier state. False too for a file's latest version that has since been replaced.
+    pub fn still_keeps(&self, range: &KeyRange, specimen: &Specimen) -> Result<bool, MissingNode> {
+        let Specimen { content, saved, place, .. } = specimen;
+        let version = self.0.reader().get::<Version>(&place.section, &place.key)?;
+        let same = version.is_some_and(|it| it.content == Some(*content) && it.time == *saved);
+        Ok(same && specimen.is_within(range))
+    }
+}
+
+impl Specimen {
+    /// After a split, a map keeps the other half's versions for a while.
+    fn is_within(&self, range: &KeyRange) -> bool {
+        let Bookmark { section, key } = &self.place;
+        let [first, end] = State::bounds(range, self.project, section);
+        range.meets(self.project)
+            && first.is_none_or(|first| first <= *key)
+            && end.is_none_or(|end| *key < end)
+    }
+}

@@ -1,0 +1,148 @@
+//! Data that goes missing while nobody reads it: the scrub and the challenges find it, and blame only its holder.
+
+use std::cell::Cell;
+use std::num::NonZero;
+use std::rc::Rc;
+use std::time::Duration;
+
+use keel_depot::Periods;
+use keel_proof::{Condition, Hash, Op, Outcome, RingId, ServerId, Settings};
+use keel_sim::{Ask, Damage, Detail, Node, Shape, Sim};
+use keel_wire::Message;
+use keel_wire::admin::Doubt;
+use keel_wire::depot::{Response, ToDepot};
+
+const HOLDER: ServerId = ServerId(2);
+const FAILED: &str = "found a member without a chunk";
+
+fn secs(seconds: u64) -> Duration {
+    Duration::from_secs(seconds)
+}
+
+fn cluster(adjust: impl FnOnce(&mut Periods)) -> Sim {
+    let mut shape = Shape { secondaries: Vec::new(), ..Shape::tolerating(1) };
+    adjust(&mut shape.periods);
+    let mut sim = Sim::new(1, shape, Detail::Faults);
+    sim.run_for(secs(3));
+    sim
+}
+
+/// Nothing but a challenge finds a lost chunk in time.
+fn challenging(periods: &mut Periods) {
+    (periods.rest, periods.spread, periods.challenge) = (secs(3600), secs(5), Duration::from_millis(100));
+}
+
+#[track_caller]
+fn save(sim: &mut Sim, path: &str, seed: usize, length: usize) {
+    let bytes = Vec::from_iter((0..length / 32).flat_map(|at| Hash::of("noise", &(seed, at)).0));
+    let call = sim.call(1, Ask::Save(sim.file(path), bytes.into(), Condition::Always));
+    assert!(matches!(call.outcome(), Some(Outcome::Saved(_))), "{:?}", call.ended);
+}
+
+fn save_files(sim: &mut Sim, lengths: impl IntoIterator<Item = usize>) {
+    lengths.into_iter().enumerate().for_each(|(nth, length)| save(sim, &format!("file{nth}"), nth, length));
+}
+
+/// Each member that an operator would be told of, and by how many others.
+fn doubted(sim: &mut Sim, kind: fn(&Doubt) -> bool) -> Vec<(ServerId, usize)> {
+    let job = sim.operate(async |operator| operator.survey().await);
+    let survey = sim.finish(&job, secs(20)).unwrap();
+    let doubters = |server| (server, survey.doubters(&survey.rings[&RingId(1)], server, kind).len());
+    sim.shape.primaries().into_iter().map(doubters).filter(|(_, doubters)| *doubters > 0).collect()
+}
+
+#[test]
+fn a_member_that_dropped_its_chunks_is_found_and_reported_and_mends_itself() {
+    let mut sim = cluster(challenging);
+    save_files(&mut sim, [3_000_000, 100_000].into_iter().chain([4096; 30]));
+    sim.run_for(secs(15));
+    assert_eq!(doubted(&mut sim, |_| true), []);
+
+    sim.drop_chunks(HOLDER);
+    sim.run_for(secs(5));
+    assert_eq!(doubted(&mut sim, |doubt| doubt.failed > 0), [(HOLDER, 3)]);
+    assert!(sim.rare[FAILED] >= 3 && sim.run_until(secs(40), |sim| sim.holds_all(HOLDER)));
+
+    sim.run_for(secs(45));
+    assert_eq!(doubted(&mut sim, |_| true), []);
+    sim.trust_disk_again(HOLDER);
+    assert_eq!(sim.check(), Ok(()));
+}
+
+#[test]
+fn a_member_that_ignores_challenges_is_reported() {
+    let mut sim = cluster(challenging);
+    save_files(&mut sim, [4096]);
+    sim.lose(|from, _, message| {
+        from == Node::Server(HOLDER) && matches!(message, Message::Depot(ToDepot::Response(..)))
+    });
+    sim.run_for(secs(30));
+    assert_eq!(doubted(&mut sim, |doubt| doubt.evasive), [(HOLDER, 3)]);
+    assert!(!sim.rare.contains_key(FAILED));
+}
+
+#[test]
+fn a_member_that_was_away_is_not_blamed_while_it_catches_up() {
+    let mut sim = cluster(challenging);
+    sim.isolate(&[Node::Server(HOLDER)]);
+    save_files(&mut sim, [4096, 100_000, 100_000, 100_000]);
+    sim.run_for(secs(8));
+    sim.reconnect();
+    assert!(sim.run_until(secs(30), |sim| sim.holds_all(HOLDER)));
+    sim.wipe(HOLDER);
+    sim.start(HOLDER);
+    assert!(sim.run_until(secs(30), |sim| sim.holds_all(HOLDER)));
+    sim.run_for(secs(5));
+    assert!(!sim.rare.contains_key(FAILED));
+}
+
+#[test]
+fn a_challenger_that_is_behind_blames_nobody_for_what_has_expired() {
+    let mut sim = cluster(|periods| (periods.spread, periods.challenge) = (secs(1), secs(1)));
+    let no_history = Settings { keep_versions: Some(0), ..Settings::default() };
+    sim.call(0, Ask::Administer(sim.file(""), Op::Configure(no_history)));
+    save(&mut sim, "file", 0, 4096);
+    sim.run_for(secs(3));
+    let lacks = Rc::new(Cell::new(0));
+    let seen = Rc::clone(&lacks);
+    sim.lose(move |_, to, message| {
+        let lack = matches!(message, Message::Depot(ToDepot::Response(_, Response::Lack(_))));
+        seen.set(seen.get() + usize::from(lack));
+        to == Node::Server(HOLDER) && !matches!(message, Message::Depot(ToDepot::Response(..)))
+    });
+    save(&mut sim, "file", 1, 4096);
+    assert!(sim.run_until(secs(120), |_| lacks.get() >= 5));
+    sim.reconnect();
+    sim.run_for(secs(15));
+    assert!(!sim.rare.contains_key(FAILED));
+}
+
+#[test]
+fn the_scrub_keeps_its_pace_and_its_place_through_restarts() {
+    // A step of 16 chunks takes 4 s, so no run of the server is long enough for a round.
+    let pace = NonZero::new((16 << 20) / 80).unwrap();
+    let mut sim = cluster(|periods| (periods.scrub_bytes_per_second, periods.spread) = (pace, secs(3600)));
+    save_files(&mut sim, [64; 100]);
+    sim.run_for(secs(25));
+    sim.damage(HOLDER, Damage::Chunks);
+    let mut runs = 0;
+    while !sim.holds_all(HOLDER) && runs < 6 {
+        sim.start(HOLDER);
+        sim.run_for(secs(16));
+        sim.kill(HOLDER);
+        runs += 1;
+    }
+    assert!(sim.holds_all(HOLDER) && runs > 1, "after {runs} runs");
+}
+
+#[test]
+fn the_scrub_mends_a_node_that_nobody_reads() {
+    let mut sim = cluster(|_| {});
+    save(&mut sim, "seldom-read", 0, 64);
+    sim.run_for(secs(25));
+    assert!(sim.drop_nodes_with(HOLDER, "seldom-read") > 0);
+    sim.run_for(secs(20));
+    assert_eq!(sim.rare.get("lost a node of the map"), Some(&1));
+    assert_eq!(sim.check(), Ok(()));
+    assert!(sim.drop_nodes_with(HOLDER, "seldom-read") > 0);
+}

@@ -1,0 +1,28 @@
+# Finding lost data
+
+**Problem.** A member that drops content goes on voting, since a vote covers only hashes. Nobody would know until the
+other copies were gone too. The scrub did not help with that, began again at every restart although a round can take a
+month, and did not read the Merkle map.
+
+**What to ask for.** Only the last of these was built, so there are no figures to compare.
+
+- A random chunk of the challenger's disk. It may be an abandoned upload or expired, and the challenger cannot tell.
+- A chunk that the census met. That is even over chunks, but an hour old, and does not say which version needs it.
+- A random walk down the certified map to a version, and down its chunk tree to one byte. The version can be looked up
+  again when the answer comes. It is even over projects and files and not over bytes, so huge files are asked for too seldom.
+
+The answer is a bao slice of about 2 KiB, or the whole chunk if that is at most 16 KiB.
+
+**Not blaming the honest.** "Not yet": the version must be ten minutes old, and a member that is behind or taking stock
+says so. "No longer": a member that lacks a chunk names its head, and the challenger waits for that head and looks the
+version up again. A liar can hide behind either excuse, so twenty in a row are reported too.
+
+**A wrong guess.** It seemed obvious that a member should fetch a chunk that it is challenged for and lacks. That
+brought expired chunks back: see [bugs-found.md](bugs-found.md).
+
+**What it does not catch.** A liar that fetches the chunk from another member when it is asked. And a verdict is unsigned,
+so it cannot be evidence: `keel status` takes it seriously only from more than f members.
+
+**The scrub** notes its place every 10 s, unsynced, since losing the note costs only time. In the map its place is a key and
+not a node, because the map changes under it. It now reads chunks past the cache: before, a hot chunk was never read from
+the disk, and every chunk that the scrub read went into the cache.
