@@ -118,6 +118,9 @@ impl Node {
     /// `None` in a node that holds values.
     pub(super) fn link(&self, index: usize) -> Option<Link> {
         let hash = self.child_hash(index)?;
+        if self.is_flushed() {
+            return Some(Link::stored(hash));
+        }
         let held = self.held.read().unwrap_or_else(PoisonError::into_inner).get(index).cloned().flatten();
         Some(Link { hash, held })
     }
