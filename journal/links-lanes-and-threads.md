@@ -66,6 +66,7 @@ Tokio's timer counts in milliseconds and rounds up. We set it against a thread t
 
 A save from another site crosses four links, so tokio's timer would have put 3 to 5 ms on a budget of 12. We
 keep the thread. The loser is one line, in `sleep_until` in `crates/net/src/clock.rs`.
+The tick has since become 500 µs: see [the servers' CPU](the-servers-cpu.md).
 
 ## Threads and queues
 
