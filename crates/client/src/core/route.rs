@@ -118,15 +118,17 @@ impl Route {
         }
     }
 
-    /// The server gave a good answer in `took`. A late one does not restore its standing.
-    pub fn answered(&mut self, server: ServerId, took: Duration) {
+    /// The server gave a good answer in `took`. Returns whether that was in time, which restores its standing.
+    pub fn answered(&mut self, server: ServerId, took: Duration) -> bool {
         let allowed = self.slack.allowed();
-        let Some(stop) = self.stop(server) else { return };
+        let Some(stop) = self.stop(server) else { return false };
         let excess = took.saturating_sub(stop.least);
-        if excess <= stop.fetch + allowed {
+        let in_time = excess <= stop.fetch + allowed;
+        if in_time {
             *stop = Stop::new(server, stop.least, stop.fetch);
         }
         self.slack.observe(excess);
+        in_time
     }
 
     fn stop(&mut self, server: ServerId) -> Option<&mut Stop> {

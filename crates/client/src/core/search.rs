@@ -14,14 +14,15 @@ const FIRST_PAUSE: Duration = Duration::from_millis(50);
 const LONGEST_PAUSE: Duration = Duration::from_secs(1);
 /// How soon a read that was refused a hedge asks again.
 const HOLD: Duration = Duration::from_millis(50);
-const MOST_DOUBLINGS: u32 = 3;
+const MOST_DOUBLINGS: usize = 3;
 
 pub(crate) struct Search {
     ring: RingId,
     fresh: bool,
     round: u32,
-    /// How many servers have been late.
-    silent: u32,
+    /// It counts against these only if another answers in time. Otherwise a general slowdown would drive
+    /// a site's reads from its secondaries to its primary.
+    late: Vec<ServerId>,
     /// In this round, with when.
     asked: Vec<(ServerId, Instant)>,
     /// The server asked last, until it is late or fails.
@@ -36,7 +37,17 @@ pub(crate) struct Search {
 impl Search {
     pub fn new(ring: RingId, fresh: bool) -> Self {
         let (due, wake, allowance) = Default::default();
-        Self { ring, fresh, round: 0, silent: 0, asked: Vec::new(), awaited: None, due, wake, allowance }
+        Self {
+            ring,
+            fresh,
+            round: 0,
+            late: Vec::new(),
+            asked: Vec::new(),
+            awaited: None,
+            due,
+            wake,
+            allowance,
+        }
     }
 
     pub fn allowing(self, allowance: Duration) -> Self {
@@ -65,9 +76,10 @@ impl Search {
     fn move_on(&mut self, turn: &mut Turn) -> Option<ServerId> {
         let now = turn.now.instant;
         let (route, servers) = turn.knowledge.route(self.ring, self.fresh);
-        if let Some(server) = self.awaited.take() {
-            route.missed(now, server);
-            self.silent += u32::from(now >= self.due);
+        match self.awaited.take() {
+            Some(server) if now >= self.due => self.late.push(server),
+            Some(server) => route.missed(now, server),
+            None => {}
         }
         let Some(choice) = route.choose(now, servers, |server| self.asked_at(server).is_some()) else {
             self.asked.clear();
@@ -98,11 +110,10 @@ impl Search {
     }
 
     pub fn found(&self, turn: &mut Turn, server: ServerId) {
-        if let Some(asked) = self.asked_at(server) {
-            turn.knowledge
-                .route(self.ring, self.fresh)
-                .0
-                .answered(server, turn.now.instant.since(asked + self.allowance));
+        let Some(asked) = self.asked_at(server) else { return };
+        let (now, (route, _)) = (turn.now.instant, turn.knowledge.route(self.ring, self.fresh));
+        if route.answered(server, now.since(asked + self.allowance)) {
+            self.late.iter().filter(|late| **late != server).for_each(|late| route.missed(now, *late));
         }
     }
 
@@ -116,7 +127,7 @@ impl Search {
     }
 
     fn patience(&self) -> u32 {
-        1 << self.silent.min(MOST_DOUBLINGS)
+        1 << self.late.len().min(MOST_DOUBLINGS)
     }
 
     fn asked_at(&self, server: ServerId) -> Option<Instant> {

@@ -197,6 +197,20 @@ fn a_silent_server_is_hedged_then_avoided_then_probed() {
     assert_eq!(stage.liars(), []);
 }
 
+#[test]
+fn a_late_server_keeps_its_place_while_the_others_are_late_too() {
+    let (ring, _, two, mut stage) = two_versions();
+    let first = stage.read(&ring, PLAIN).0;
+    for _ in 0..7 {
+        assert_eq!(stage.read(&ring, PLAIN).0, first);
+        stage.wait();
+        let (next, read) = stage.asked();
+        stage.pass(Duration::from_millis(500));
+        stage.reply(next, honest(&two, &read, b"two"));
+        assert_eq!(stage.bytes(), b"two");
+    }
+}
+
 /// Sends 1,000 reads to one server, and counts those sent again as time passes with none answered.
 fn hedges_within(millis: u64, talking: bool) -> usize {
     let (ring, _, _, mut stage) = two_versions();
