@@ -216,3 +216,13 @@ The storms had missed all of them, since no planned attack sends just these mess
   third had not collected it yet, and it spread again with a new lease.
 - **Fix.** A challenge only brings the census forward, which fetches what the member's own state needs.
 - **Test.** `a_challenger_that_is_behind_blames_nobody_for_what_has_expired`, in `crates/sim/tests/lost_data.rs`.
+
+## A large save sat idle for up to 20 s after a power cut
+
+- **Symptom.** With every server's power cut three times, one save of 7 MB in 17,300 updates ended as *unknown*. Others took
+  13 to 21 s, though small saves were going through again.
+- **Cause.** Read from the code, and shown by the tests. Members that had just started answered the offer of a chunk with
+  "behind", or were not yet up, and nobody asked them again until the round timed out. That wait was 5 s times the number of
+  rounds, and every quick failure during the outage had counted as one.
+- **Fix.** A round ends early once more than f members are down or behind, and only rounds that timed out lengthen the wait.
+- **Test.** `crates/client/tests/core/uploads.rs`.

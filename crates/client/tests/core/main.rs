@@ -7,3 +7,4 @@ mod ring;
 mod splits;
 mod stage;
 mod updates;
+mod uploads;

@@ -11,7 +11,7 @@ use keel_machine::Instant;
 use keel_proof::content::Chunk;
 use keel_proof::{Key, ServerId};
 use keel_wire::depot;
-use keel_wire::reply::Reply;
+use keel_wire::reply::{Declined, Reply};
 
 use super::canvass::Canvass;
 use crate::Error;
@@ -29,6 +29,11 @@ pub(crate) struct Stock {
     chunk: Chunk,
     stage: Stage,
     holders: BTreeSet<ServerId>,
+    /// Those that could not take it when it began to spread, and will not fetch it unless asked again.
+    behind: BTreeSet<ServerId>,
+    /// Whether this round will have waited in vain for the bytes to move, and how many have.
+    waiting: bool,
+    overdue: u32,
 }
 
 #[derive(PartialEq, Eq)]
@@ -41,7 +46,8 @@ enum Stage {
 impl Stock {
     pub fn new(turn: &mut Turn, session: Session, key: &Key, chunk: Chunk) -> Result<Self, Error> {
         let canvass = Canvass::new(turn, session, key)?;
-        Ok(Self { canvass, chunk, stage: Stage::Offered, holders: BTreeSet::new() })
+        let (holders, behind) = Default::default();
+        Ok(Self { canvass, chunk, stage: Stage::Offered, holders, behind, waiting: false, overdue: 0 })
     }
 
     fn offer(&self, turn: &mut Turn, to: ServerId) {
@@ -67,6 +73,7 @@ impl Stock {
         }
         if held && self.stage != Stage::Spreading {
             self.stage = Stage::Spreading;
+            self.behind.clear();
             self.offer_to_the_rest(turn);
         } else if self.stage == Stage::Offered {
             self.stage = Stage::Put;
@@ -78,11 +85,24 @@ impl Stock {
         } else {
             return None;
         }
-        self.canvass.wake = turn.now.instant + MOVE_TIME * self.canvass.rounds;
+        self.waiting = true;
+        self.canvass.wake = turn.now.instant + MOVE_TIME * (1 + self.overdue);
+        if self.cannot_spread(turn) {
+            self.hurry(turn);
+        }
         None
     }
 
+    /// Whether too many members are down or behind for this round to reach a quorum.
+    fn cannot_spread(&self, turn: &Turn) -> bool {
+        let committee = &self.canvass.committee;
+        let lacking = committee.servers().filter(|server| !self.holders.contains(server));
+        let absent = lacking.filter(|server| self.behind.contains(server) || turn.knowledge.is_down(*server));
+        self.stage == Stage::Spreading && absent.count() > committee.faults()
+    }
+
     fn hurry(&mut self, turn: &mut Turn) {
+        self.waiting = false;
         self.canvass.wake = self.canvass.wake.min(self.canvass.after_a_pause(turn));
     }
 }
@@ -92,6 +112,7 @@ impl Errand for Stock {
         if self.canvass.rounds > 0 && !self.canvass.is_outdated(turn) {
             self.canvass.blame(turn, |server| self.holders.contains(&server));
         }
+        self.overdue += u32::from(std::mem::take(&mut self.waiting));
         // Whoever says that they hold it has had the chance to pass it on.
         self.canvass.next_round(turn, |server| self.holders.contains(&server));
         self.stage = Stage::Offered;
@@ -106,17 +127,21 @@ impl Errand for Stock {
     fn hear(&mut self, turn: &mut Turn, from: ServerId, reply: Reply) -> Step {
         match reply {
             Reply::Stock { held, .. } => return self.on_stock(turn, from, held.contains(&self.chunk.hash)),
-            Reply::Declined(why) => self.canvass.declined(turn, from, why),
+            Reply::Declined(why) => {
+                self.behind.extend(matches!(why, Declined::Behind(_)).then_some(from));
+                self.canvass.declined(turn, from, why);
+            }
             _ => {}
         }
-        if from == self.canvass.way.entry || self.canvass.is_blocked() || self.canvass.is_outdated(turn) {
+        let stuck = from == self.canvass.way.entry || self.cannot_spread(turn);
+        if stuck || self.canvass.is_blocked() || self.canvass.is_outdated(turn) {
             self.hurry(turn);
         }
         self.canvass.is_hopeless().then(|| Err(self.give_up(turn)))
     }
 
     fn lost(&mut self, turn: &mut Turn, server: ServerId) -> Step {
-        if server == self.canvass.way.entry {
+        if server == self.canvass.way.entry || self.cannot_spread(turn) {
             self.hurry(turn);
         }
         None
