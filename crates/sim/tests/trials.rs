@@ -31,6 +31,14 @@ fn an_equivocators_honest_successor_keeps_its_place() {
     meets_its_bar("equivocate", 1, 4);
 }
 
+/// At this rate the ring counts as crowded, so only the guaranteed share is timed.
+#[test]
+fn a_user_who_always_has_saves_waiting_still_has_a_guaranteed_share() {
+    let row = rows().into_iter().find(|row| row.name == "slow by 300 ms").unwrap();
+    let trial = Trial { length: Duration::from_millis(1500), ..row.trial(1000, 0) };
+    assert!(trial.run(Detail::Nothing).replaced.is_some());
+}
+
 #[test]
 fn two_censors_in_a_row_cost_under_two_seconds() {
     meets_its_bar("censor", 0, 5);

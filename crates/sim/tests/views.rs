@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use keel_adversary::Attack;
 use keel_proof::{Condition, Phase, RingId, ServerId};
 use keel_sim::{Ask, Detail, Node, Shape, Sim};
 use keel_wire::Message;
@@ -104,14 +103,19 @@ fn a_leader_that_only_seems_alive_is_held_to_the_same_times() {
 #[test]
 fn a_leader_cannot_keep_its_stretch_by_making_some_blocks_slow() {
     let mut sim = stretched();
-    timed_save(&mut sim);
-    let liar = sim.leader(RING);
-    sim.attack(&[liar], Attack::ReplayOld);
-    let until = sim.now() + Duration::from_secs(6);
-    while sim.now() < until {
-        timed_save(&mut sim);
-    }
-    assert_ne!(sim.leader(RING), liar);
+    let leader = sim.leader(RING);
+    let favoured = ServerId((leader.0 + 1) % 4);
+    sim.lose(move |from, to, message| match message {
+        Message::Ring(ToRing::Member { message: ToMember::Propose { parcel, .. }, .. }) => {
+            from == Node::Server(leader)
+                && to != Node::Server(favoured)
+                && parcel.block.head.height.0 % 3 == 0
+        }
+        _ => false,
+    });
+    (0..10).for_each(|_| _ = timed_save(&mut sim));
+    mute_the_leader(&mut sim);
+    assert!(timed_save(&mut sim) < Duration::from_millis(1500));
 }
 
 /// A server that finds three leaders late takes itself for the slow one. But they may be a liar in each ring.

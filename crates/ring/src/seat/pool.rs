@@ -42,7 +42,8 @@ pub(super) struct Pending {
 #[derive(Default)]
 pub(super) struct Pool {
     requests: BTreeMap<RequestKey, Pending>,
-    held_by: BTreeMap<PublicKey, usize>,
+    /// Only these count against a share, or a user who always has a few waiting would be guaranteed none.
+    guaranteed_to: BTreeMap<PublicKey, usize>,
     bytes: usize,
     strangers: usize,
     guaranteed: usize,
@@ -82,12 +83,12 @@ impl Pool {
         self.requests.keys().copied().collect()
     }
 
-    fn held_by(&self, user: &PublicKey) -> usize {
-        self.held_by.get(user).copied().unwrap_or(0)
+    fn guaranteed_to(&self, user: &PublicKey) -> usize {
+        self.guaranteed_to.get(user).copied().unwrap_or(0)
     }
 
     pub fn would_guarantee(&self, user: &PublicKey) -> bool {
-        self.held_by(user) < GUARANTEED_EACH && self.guaranteed < GUARANTEED
+        self.guaranteed_to(user) < GUARANTEED_EACH && self.guaranteed < GUARANTEED
     }
 
     pub fn has_room(&self, user: &PublicKey, stranger: bool, guaranteed: bool) -> bool {
@@ -105,7 +106,9 @@ impl Pool {
     pub fn insert(&mut self, request: RequestKey, update: Update, stranger: bool) {
         let guaranteed = !stranger && self.would_guarantee(&update.entry.signed.request.author);
         let pending = Pending { update, stranger, guaranteed, queued: false, hurried_by: None };
-        *self.held_by.entry(pending.author()).or_default() += 1;
+        if guaranteed {
+            *self.guaranteed_to.entry(pending.author()).or_default() += 1;
+        }
         self.bytes += pending.bytes();
         self.strangers += usize::from(stranger);
         self.guaranteed += usize::from(guaranteed);
@@ -121,9 +124,10 @@ impl Pool {
             *hurried -= 1;
         }
         let author = pending.author();
-        match self.held_by(&author) {
-            1 => self.held_by.remove(&author),
-            held => self.held_by.insert(author, held - 1),
+        match self.guaranteed_to(&author) {
+            _ if !pending.guaranteed => None,
+            1 => self.guaranteed_to.remove(&author),
+            held => self.guaranteed_to.insert(author, held - 1),
         };
     }
 
