@@ -102,20 +102,22 @@ fn a_leader_that_only_seems_alive_is_held_to_the_same_times() {
 
 #[test]
 fn a_leader_cannot_keep_its_stretch_by_making_some_blocks_slow() {
-    let mut sim = stretched();
-    let leader = sim.leader(RING);
-    let favoured = ServerId((leader.0 + 1) % 4);
-    sim.lose(move |from, to, message| match message {
-        Message::Ring(ToRing::Member { message: ToMember::Propose { parcel, .. }, .. }) => {
-            from == Node::Server(leader)
-                && to != Node::Server(favoured)
-                && parcel.block.head.height.0 % 3 == 0
+    for one_in in [5, 7, 9, 11] {
+        let mut sim = stretched();
+        sim.lose(move |from, to, message| match (from, message) {
+            (
+                Node::Server(leader),
+                Message::Ring(ToRing::Member { message: ToMember::Propose { parcel, .. }, .. }),
+            ) => to != Node::Server(ServerId((leader.0 + 1) % 4)) && parcel.block.head.height.0 % one_in == 0,
+            _ => false,
+        });
+        for _ in 0..60 {
+            sim.ask(0, Ask::Save(sim.file("a"), vec![1].into(), Condition::Always));
+            sim.run_for(Duration::from_millis(50));
         }
-        _ => false,
-    });
-    (0..10).for_each(|_| _ = timed_save(&mut sim));
-    mute_the_leader(&mut sim);
-    assert!(timed_save(&mut sim) < Duration::from_millis(1500));
+        mute_the_leader(&mut sim);
+        assert!(timed_save(&mut sim) < Duration::from_millis(1500));
+    }
 }
 
 /// A server that finds three leaders late takes itself for the slow one. But they may be a liar in each ring.
