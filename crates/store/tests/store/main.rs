@@ -96,6 +96,18 @@ fn a_damaged_chunk_is_forgotten_and_can_be_written_again() {
 }
 
 #[test]
+fn the_scrub_sees_past_the_cache_and_its_note_outlives_a_restart() {
+    let server = used_primary();
+    let (running, (id, bytes)) = (server.start(), chunk(0, 1000));
+    assert!(running.store.chunk(&id).is_some() && running.store.is_sound(&id));
+    scribble(&files_in(&server.path("packs"))[0], 500);
+    assert!(!running.store.is_sound(&id) && !running.store.keeps(&id));
+    running.store.write(Part::Depot, Write::Scrubbed(bytes.clone()));
+    drop(running);
+    assert_eq!(server.start().store.scrubbed(), Some(bytes));
+}
+
+#[test]
 fn a_rotten_copy_does_not_stand_in_for_a_new_write() {
     let server = used_primary();
     drop(server.start());
