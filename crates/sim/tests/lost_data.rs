@@ -43,6 +43,14 @@ fn save_files(sim: &mut Sim, lengths: impl IntoIterator<Item = usize>) {
     lengths.into_iter().enumerate().for_each(|(nth, length)| save(sim, &format!("file{nth}"), nth, length));
 }
 
+/// Looks once a second, since each look hashes every file.
+fn is_whole_within(sim: &mut Sim, seconds: u64) -> bool {
+    (0..seconds).any(|_| {
+        sim.run_for(secs(1));
+        sim.holds_all(HOLDER)
+    })
+}
+
 /// Each member that an operator would be told of, and by how many others.
 fn doubted(sim: &mut Sim, kind: fn(&Doubt) -> bool) -> Vec<(ServerId, usize)> {
     let job = sim.operate(async |operator| operator.survey().await);
@@ -61,7 +69,7 @@ fn a_member_that_dropped_its_chunks_is_found_and_reported_and_mends_itself() {
     sim.drop_chunks(HOLDER);
     sim.run_for(secs(5));
     assert_eq!(doubted(&mut sim, |doubt| doubt.failed > 0), [(HOLDER, 3)]);
-    assert!(sim.rare[FAILED] >= 3 && sim.run_until(secs(40), |sim| sim.holds_all(HOLDER)));
+    assert!(sim.rare[FAILED] >= 3 && is_whole_within(&mut sim, 40));
 
     sim.run_for(secs(45));
     assert_eq!(doubted(&mut sim, |_| true), []);
@@ -88,10 +96,10 @@ fn a_member_that_was_away_is_not_blamed_while_it_catches_up() {
     save_files(&mut sim, [4096, 100_000, 100_000, 100_000]);
     sim.run_for(secs(8));
     sim.reconnect();
-    assert!(sim.run_until(secs(30), |sim| sim.holds_all(HOLDER)));
+    assert!(is_whole_within(&mut sim, 30));
     sim.wipe(HOLDER);
     sim.start(HOLDER);
-    assert!(sim.run_until(secs(30), |sim| sim.holds_all(HOLDER)));
+    assert!(is_whole_within(&mut sim, 30));
     sim.run_for(secs(5));
     assert!(!sim.rare.contains_key(FAILED));
 }
