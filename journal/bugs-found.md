@@ -170,12 +170,28 @@ The storms had missed all of them, since no planned attack sends just these mess
   `a_cluster_grows_and_shrinks_until_no_founder_is_left` in `crates/cli/tests/cluster/operations.rs`, whose log also showed a
   leaver erasing its key when the first of its rings had gone on without it. It now waits for the last.
 
-## Open: a leader that drops half its messages keeps its place after a storm
+## A leader that dropped half its messages kept its place after a storm
 
 - **Symptom.** In 1 storm of 5,000 (seed 35894 at f3dc78a), saves took 0.5 to 1.8 s each after the healing, and the
   ring missed its rate. Only one of the three honest members complained.
-- **Cause.** Not established. We suspect that the others' timeouts were still stretched: blocks that must be fetched
-  are never certified briskly, so this leader can keep the stretch from ending early.
+- **Cause.** A stretched timeout ended only when every timed block was brisk, and blocks that must be fetched never are. The
+  seed stopped failing with unrelated changes, so we showed this in a scenario: a save took 3.3 to 4.4 s, and now takes 0.9.
+- **Fix.** One brisk block ends the stretch (a9a8810).
+- **Test.** `a_leader_cannot_keep_its_stretch_by_making_some_blocks_slow` in `crates/sim/tests/views.rs`.
+
+## A writer's floods deposed honest leaders
+
+- **Symptom.** Waves of 4,000 small saves, sent to the followers, deposed the leader in 6 trials of 6.
+- **Cause and fix.** See [a-leader-must-earn-its-place.md](a-leader-must-earn-its-place.md), which has the other bugs that
+  the trials found.
+- **Test.** `crates/sim/tests/trials.rs`.
+
+## The operator panicked when no member of an offshoot answered
+
+- **Symptom.** In 1 storm of 1,000, moving seats panicked during a blackout.
+- **Cause.** An offshoot is known only from its members, so a later survey can lack a ring that the plan has.
+- **Fix.** The operator waits for the next survey.
+- **Test.** The storms.
 
 ## A restarted member collected the content of a block that it had voted for
 
