@@ -3,7 +3,7 @@
 
 use keel_machine::Disk;
 use keel_proof::content::{ChunkId, Content, Need, Walk, split};
-use keel_proof::{Key, Op, Outcome, ProjectId, ServerId, VersionNumber};
+use keel_proof::{Committee, Key, Op, Outcome, ProjectId, ServerId, VersionNumber};
 
 use super::{Suspects, Verdict, require};
 use crate::history::{Ask, Call, History};
@@ -41,22 +41,25 @@ fn may_have_expired(history: &History, key: &Key, number: VersionNumber) -> bool
     history.calls.iter().any(limits) && history.calls.iter().any(replaces)
 }
 
-/// A faulty member counts as having a copy, since it is among the f that may not. All but 2f+1
-/// of the disks `may_lack` it.
+/// Some one of the `keepers` has the chunks on 2f+1 of its own members: the committee that certified them, or
+/// one that took over from it. A faulty member counts as having a copy, since it is among the f that may not.
 pub fn kept<'a>(
     chunks: &[ChunkId],
-    disks: impl Iterator<Item = (ServerId, &'a SimulatedDisk)>,
-    may_lack: usize,
+    keepers: &[&Committee],
+    disk_of: impl Fn(ServerId) -> &'a SimulatedDisk,
     suspects: &Suspects,
 ) -> Verdict {
-    let faulty = |server| suspects.liars.contains(server) || suspects.damaged.contains(server);
-    let disks: Vec<_> = disks.collect();
-    let lacking =
-        disks.iter().filter(|(server, disk)| !faulty(server) && !chunks.iter().all(|id| disk.holds(id)));
-    let lacking: Vec<_> = lacking.map(|(server, _)| server).collect();
-    require(lacking.len() <= may_lack, "saved content is on 2f+1 disks", || {
-        format!("{lacking:?} lack some of {chunks:?}")
-    })
+    let faulty = |server| suspects.liars.contains(&server) || suspects.damaged.contains(&server);
+    let lacks = |server: &ServerId| !faulty(*server) && !chunks.iter().all(|id| disk_of(*server).holds(id));
+    let lacking = |committee: &Committee| committee.servers().filter(lacks).collect::<Vec<_>>();
+    require(
+        keepers.iter().any(|it| lacking(it).len() <= it.faults()),
+        "saved content is on 2f+1 disks",
+        || {
+            let by_epoch: Vec<_> = keepers.iter().map(|it| (it.epoch, lacking(it))).collect();
+            format!("{by_epoch:?} lack some of {chunks:?}")
+        },
+    )
 }
 
 /// A member vouches for content only once all of it is synced.

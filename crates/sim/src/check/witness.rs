@@ -12,7 +12,7 @@ use std::time::Duration;
 use keel_proof::{
     Ballot, Certificate, Claim, Committee, Directory, Epoch, Hash, Head, Height, Lineage, Phase, Position,
 };
-use keel_proof::{RingId, ServerId, Verifier, View};
+use keel_proof::{Key, RingId, ServerId, Verifier, View};
 use keel_wire::Message;
 use keel_wire::reply::Reply;
 use keel_wire::ring::{ToMember, ToRing};
@@ -66,10 +66,14 @@ impl Witness {
         self.lineages.keys().copied().collect()
     }
 
-    /// 2f+1, which differs between epochs if a recovery shrank the ring.
-    pub fn quorum_of(&self, head: &Head) -> usize {
-        let lineage = self.lineages.get(&head.ring).unwrap_or(&self.lineages[&head.ring.founded()]);
-        lineage.committee_at(head.epoch).unwrap_or(lineage.committee()).quorum()
+    /// The committees that have held the key from this epoch on, through any splits. The newest is always one,
+    /// since a user may hear of an epoch first.
+    pub fn keepers(&self, key: &Key, since: Epoch) -> Vec<&Committee> {
+        let later = self.lineages.values().flat_map(|lineage| {
+            let epochs = (since.min(lineage.committee().epoch).0..).map(Epoch);
+            epochs.map_while(|epoch| lineage.committee_at(epoch))
+        });
+        later.map(|committee| &**committee).filter(|committee| committee.range.contains(key)).collect()
     }
 
     pub fn sent(

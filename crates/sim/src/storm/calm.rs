@@ -90,6 +90,8 @@ fn probe(sim: &mut Sim, user: usize) -> Vec<CallId> {
         let first = if range.start.project == project { range.start.path.as_str() } else { "" };
         keys.extend(Some(Key::new(project, format!("{first} probe"))).filter(|key| range.contains(key)));
     }
+    let probed = |project: &_| keys.iter().any(|key| key.project == *project);
+    assert!(sim.projects.iter().all(probed), "a project is in no ring that has room for a probe");
     let save = |key| Ask::Save(key, sim.dice.bytes(16).into(), Condition::Always);
     let saves: Vec<_> = keys.into_iter().map(save).collect();
     saves.into_iter().map(|save| sim.ask(user, save)).collect()

@@ -251,10 +251,12 @@ impl Sim {
     }
 
     pub(super) fn check_kept(&self, call: &Call) -> Verdict {
-        let Some(Told::Outcome(told)) = call.told() else { return Ok(()) };
-        let primaries = self.shape.primaries();
-        let disks = primaries.iter().map(|server| (*server, &self.hosts[server.0 as usize].disk));
-        let may_lack = primaries.len() - self.witness.quorum_of(&told.certificate.head);
-        check::kept(&check::saved_chunks(&self.history, call), disks, may_lack, &self.suspects)
+        let (Some(Told::Outcome(told)), Ask::Save(key, ..)) = (call.told(), &self.history.original(call).ask)
+        else {
+            return Ok(());
+        };
+        let keepers = self.witness.keepers(key, told.certificate.head.epoch);
+        let disk_of = |server: ServerId| &self.hosts[server.0 as usize].disk;
+        check::kept(&check::saved_chunks(&self.history, call), &keepers, disk_of, &self.suspects)
     }
 }
