@@ -207,8 +207,8 @@ The storms had missed all of them, since no planned attack sends just these mess
 - **Cause.** Not confirmed: it did not recur under a lighter load. All of a boto3 client's calls share about 35 retries, and that
   lighter run already had 16 timeouts. The gateway also made each retry slow: it settled the earlier attempt, then read the history
   to learn what it had just been told, and did both again at every further retry.
-- **Fix.** A retry whose earlier attempt turns out saved is answered at once, and a settled attempt is forgotten. The test keeps its
-  faults, its timeout and its 12 retries a call, but no longer the shared budget, which made it a test of the machine's speed.
+- **Fix.** A retry whose earlier attempt turns out saved is answered at once, and a settled attempt is forgotten. The test
+  lost its shared budget of retries at the same time. A review found that less strict, so the budget is back.
 - **Test.** `test_a_counter_is_exact_while_leaders_die` in `crates/s3/tests/test_faults.py`.
 ## An offshoot's members took their own vote for a rolled-back disk
 

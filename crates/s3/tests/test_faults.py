@@ -51,15 +51,9 @@ def test_a_counter_is_exact_while_leaders_die():
     """An increment that was answered with 412 must not have applied, and one answered with 200 must have."""
     faults = 'fault=[{at_s=1,until_s=3,do="kill",target={role="leader"}},{at_s=4,until_s=6,do="pause",target={role="leader"}}]'
     lab = Cluster("keel-lab", "up", "--site", "boston", "--set", faults)
-    def beyond_the_budget(attempts, caught_exception, **_):
-        """All the calls of a boto3 client share about 35 retries, which a slow machine uses up."""
-        if caught_exception and attempts <= 12:
-            return min(20, 0.05 * 2**attempts)
-
     try:
         # So impatient that boto3 itself gives up on replies, and sends its writes again.
         bucket = Bucket(User(lab.environment).boto(read_timeout=0.6, retries={"max_attempts": 12}), "demo")
-        bucket.client.meta.events.register_last("needs-retry.s3", beyond_the_budget)
         assert count(bucket, to=24, writers=3) == 24
         assert len(versions(User(lab.environment), "n")) == 25
     finally:
