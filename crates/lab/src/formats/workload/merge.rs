@@ -21,19 +21,23 @@ impl Workload {
         files: impl IntoIterator<Item = (&'a str, &'a str)>,
         topology: &Topology,
     ) -> Result<Self> {
-        let mut tables = Vec::new();
-        let mut merged = Table::new();
+        let (mut tables, mut parts) = (Vec::new(), Vec::new());
+        let usual_f = if topology.sites.len() < 7 { 1 } else { 2 };
+        let mut merged = Table::from_iter([("faults_tolerated".into(), usual_f.into())]);
         for (name, text) in files {
             let table = document::parse(name, text)?;
-            let alone = document::decode::<Self>(table.clone());
-            alone.and_then(|alone| alone.check_lists(topology)).map_err(|flaw| flaw.in_file(name))?;
+            parts.push((name, document::decode::<Self>(table.clone()).map_err(|flaw| flaw.in_file(name))?));
             merge(&mut merged, table.clone());
             tables.push((name, table));
         }
         let whole = document::decode::<Self>(merged);
-        whole
+        let whole = whole
             .and_then(|whole| whole.check_settings(topology).map(|()| whole))
-            .map_err(|flaw| blame(flaw, &tables))
+            .map_err(|flaw| blame(flaw, &tables))?;
+        for (name, part) in parts {
+            part.check_lists(topology, whole.projects).map_err(|flaw| flaw.in_file(name))?;
+        }
+        Ok(whole)
     }
 }
 
@@ -89,6 +93,10 @@ mod tests {
                 "a.toml: traffic[0].at_home: must be from 0 to 1",
             ),
             (
+                "projects = 2\n[[traffic]]\nop = 'save'\nper_s = 1\nproject_at = 'tokyo'",
+                "a.toml: traffic[0].project_at: tokyo is the home of none of the 2 projects",
+            ),
+            (
                 "[[fault]]\nat_s = 1\ndo = 'kill'\ntarget = { site = 'oslo' }",
                 "a.toml: fault[0].target.site: oslo",
             ),
@@ -96,6 +104,13 @@ mod tests {
             let error = parse(text, "seed = 2").unwrap_err().to_string();
             assert!(error.starts_with(expected), "{error}");
         }
+    }
+
+    #[test]
+    fn f_is_1_by_default_where_the_sites_allow_no_more() {
+        let four = Topology { sites: ["a", "b", "c", "d"].map(Into::into).into(), ..Topology::default() };
+        assert_eq!(Workload::parse([], &four).unwrap().faults_tolerated, 1);
+        assert_eq!(parse("", "").unwrap().faults_tolerated, 2);
     }
 
     #[test]

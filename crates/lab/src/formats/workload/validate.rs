@@ -33,9 +33,9 @@ impl Workload {
     }
 
     /// For each file alone, so that an index is one that its author can find.
-    pub(super) fn check_lists(&self, topology: &Topology) -> Result<(), Flaw> {
+    pub(super) fn check_lists(&self, topology: &Topology, projects: u32) -> Result<(), Flaw> {
         for (index, stream) in self.traffic.iter().enumerate() {
-            stream.check(topology).map_err(within(format!("traffic[{index}]")))?;
+            stream.check(topology, projects).map_err(within(format!("traffic[{index}]")))?;
         }
         for (index, fault) in self.faults.iter().enumerate() {
             fault.check(topology).map_err(within(format!("fault[{index}]")))?;
@@ -45,7 +45,7 @@ impl Workload {
 }
 
 impl Traffic {
-    fn check(&self, topology: &Topology) -> Result<(), Flaw> {
+    fn check(&self, topology: &Topology, projects: u32) -> Result<(), Flaw> {
         not_negative(self.per_s, "per_s")?;
         not_negative(self.file_zipf, "file_zipf")?;
         share(self.at_home.unwrap_or_default(), "at_home")?;
@@ -59,6 +59,10 @@ impl Traffic {
         require(update || self.lost_reply == 0.0, "lost_reply", "is for updates only")?;
         require(self.users != Some(0), "users", "must be above 0")?;
         site(self.project_at.as_ref(), "project_at", topology)?;
+        if let Some(name) = &self.project_at {
+            let is_home = topology.sites.iter().take(projects as usize).any(|site| site == name);
+            require(is_home, "project_at", format!("{name} is the home of none of the {projects} projects"))?;
+        }
         window(self.from_s.unwrap_or_default(), "from_s", self.until_s)?;
         self.size.check()
     }
