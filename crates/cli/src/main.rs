@@ -5,6 +5,7 @@ mod commands;
 use std::io::Write;
 use std::process::ExitCode;
 
+use anstream::eprintln;
 use clap::{CommandFactory, Parser, Subcommand};
 
 #[global_allocator]

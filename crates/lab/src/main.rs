@@ -2,6 +2,7 @@
 
 use std::process::ExitCode;
 
+use anstream::eprintln;
 use clap::Parser;
 use keel_lab::commands::{audit, run, up};
 use keel_lab::{check, cluster, report};

@@ -4,6 +4,7 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::process::ExitCode;
 
+use anstream::{eprintln, println};
 use anyhow::Result;
 use keel_client::Profile;
 use keel_s3::{AccessKey, Gateway, REGION, Tls};

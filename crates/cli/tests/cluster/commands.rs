@@ -33,6 +33,7 @@ fn a_file_goes_through_its_versions() {
     assert!(succeeds(&mut keel("cat --site miami --max-stale 1h keel://demo/a/file")) == large);
     succeeds(&mut keel("cp --version 1 keel://demo/a/file first"));
     assert_eq!(fs::read(cluster.folder().join("first")).unwrap(), b"one");
+    assert_eq!(succeeds(&mut keel("cp --version 1 keel://demo/a/file /dev/stdout")), "one");
     assert_eq!(succeeds(&mut keel("ls keel://demo")), "a/\nhello.txt\n");
     assert!(succeeds(&mut keel("stat keel://demo/a/file")).contains("signed by"));
 

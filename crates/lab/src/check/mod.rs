@@ -16,6 +16,7 @@ mod verdict;
 
 use std::path::PathBuf;
 
+use anstream::print;
 use anyhow::{Result, ensure};
 use keel_proof::limits::CLOCK_TOLERANCE;
 use rayon::prelude::*;

@@ -7,6 +7,7 @@ use std::process::Stdio;
 use std::sync::Arc;
 use std::time::Duration;
 
+use anstream::eprintln;
 use anyhow::{Context, Result, bail};
 use keel_proof::{Role, SecretKey};
 use keel_server::{Config, Folder};

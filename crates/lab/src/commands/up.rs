@@ -5,6 +5,7 @@ use std::os::unix::process::ExitStatusExt;
 use std::path::{Path, PathBuf};
 use std::process::{ExitCode, ExitStatus};
 
+use anstream::eprintln;
 use anyhow::{Context, Result};
 use keel_client::HOME_VARIABLE;
 use keel_s3::Gateway;
@@ -71,7 +72,7 @@ async fn host(plan: &'static Plan, folder: &RunFolder, site: usize, words: &[Str
     let mut command = as_user(plan, profile.folder(), site, words)?;
     let start = async move || Ok(Gateway::start(&profile, &[], &Default::default())?);
     let gateway = wan::at_site(plan, site, start).await?;
-    command.envs(gateway.environment(&gateway.keys()[0]));
+    command.envs(gateway.environment(&gateway.keys()[0])).envs(gateway.rclone_environment());
     let clock = Clock::starting_at(unix_us() + LEAD_US);
     let work = async {
         clock.reach(LEAD_US).await;

@@ -2,6 +2,8 @@
 
 use std::time::{Duration, Instant};
 
+use anstream::eprintln;
+
 use crate::clock::seconds;
 use crate::formats::history::{Phase, Record};
 

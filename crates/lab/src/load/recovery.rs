@@ -6,6 +6,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use anstream::eprintln;
 use anyhow::Result;
 use futures_util::future::join_all;
 use keel_admin::Operator;

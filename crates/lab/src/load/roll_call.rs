@@ -6,6 +6,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use anstream::eprintln;
 use anyhow::Result;
 use keel_client::{Pick, Recency, User};
 use keel_proof::{Condition, Key};

@@ -170,6 +170,15 @@ fn two_machines_share_a_run_with_no_word_between_them() {
     }
 }
 
+#[test]
+fn a_run_goes_on_when_its_reader_leaves() {
+    let bench = Bench::new(SAVES_AND_READS);
+    let (reader, unread) = std::io::pipe().unwrap();
+    drop(reader);
+    let status = bench.run("run").stdout(unread.try_clone().unwrap()).stderr(unread).status().unwrap();
+    assert!(status.success() && bench.path("run/report.html").exists());
+}
+
 #[tokio::test]
 async fn up_makes_its_command_a_user_at_a_site_and_gives_its_exit_code() {
     let bench = Bench::new("");

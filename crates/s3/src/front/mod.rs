@@ -131,6 +131,16 @@ impl Gateway {
             ("AWS_DEFAULT_REGION", REGION.into()),
         ]
     }
+
+    /// rclone ignores `AWS_ENDPOINT_URL`. These give it a remote `keel:`, which takes its key from the others.
+    pub fn rclone_environment(&self) -> [(&'static str, &str); 4] {
+        [
+            ("RCLONE_CONFIG_KEEL_TYPE", "s3"),
+            ("RCLONE_CONFIG_KEEL_PROVIDER", "Other"),
+            ("RCLONE_CONFIG_KEEL_ENDPOINT", &self.url),
+            ("RCLONE_CONFIG_KEEL_ENV_AUTH", "true"),
+        ]
+    }
 }
 
 impl Drop for Gateway {

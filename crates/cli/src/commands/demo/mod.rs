@@ -10,6 +10,7 @@ use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::{env, io, iter};
 
+use anstream::{eprintln, println};
 use anyhow::{Context, Result, bail};
 use keel_client::HOME_VARIABLE;
 use keel_s3::Gateway;
@@ -79,7 +80,7 @@ async fn run_command(
     let path = env::join_paths(iter::once(own_folder()?).chain(env::split_paths(&path)))?;
     let mut command = tokio::process::Command::new(program);
     command.args(arguments).env("PATH", path).env(HOME_VARIABLE, demo.profile.folder()).kill_on_drop(true);
-    command.envs(gateway.environment(&gateway.keys()[0]));
+    command.envs(gateway.environment(&gateway.keys()[0])).envs(gateway.rclone_environment());
     let status = command.status().await.with_context(|| format!("cannot run {}", program.display()))?;
     Ok(status.code().unwrap_or_else(|| SIGNALLED + status.signal().unwrap_or_default()))
 }

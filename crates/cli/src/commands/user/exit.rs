@@ -3,6 +3,7 @@
 use std::io;
 use std::process::ExitCode;
 
+use anstream::eprintln;
 use keel_client::{Class, Error};
 
 pub const CODES: &str = "\

@@ -47,7 +47,7 @@ pub struct Args {
 
 pub async fn run(desk: &Desk, args: &Args) -> Result<()> {
     args.check()?;
-    if args.destination == Place::Standard {
+    if args.writes_out() {
         for source in &args.sources {
             let Place::Keel(address) = source else { unreachable!("one side is in Keel") };
             write_out(desk, address, args.version, Bytes::ALL).await?;
@@ -63,7 +63,7 @@ impl Args {
     fn check(&self) -> Result<()> {
         let from_keel = self.sources.iter().all(|source| matches!(source, Place::Keel(_)));
         let to_keel = matches!(self.destination, Place::Keel(_));
-        let standard = self.sources.contains(&Place::Standard) || self.destination == Place::Standard;
+        let standard = self.sources.contains(&Place::Standard) || self.writes_out();
         if !from_keel && !to_keel {
             usage("one side must be a keel://project/path")
         } else if self.version.is_some() && !from_keel {
@@ -75,6 +75,11 @@ impl Args {
         } else {
             Ok(())
         }
+    }
+
+    /// Whether the bytes go to standard output, where a word of ours would spoil them.
+    fn writes_out(&self) -> bool {
+        [Place::Standard, Place::Local("/dev/stdout".into())].contains(&self.destination)
     }
 
     fn condition(&self) -> Condition {

@@ -6,6 +6,7 @@ use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
 use std::time::UNIX_EPOCH;
 
+use anstream::eprintln;
 use anyhow::{Context, Result, anyhow};
 use keel_client::Error;
 use keel_proof::Time;
