@@ -20,9 +20,8 @@ import time
 from contextlib import ExitStack
 from pathlib import Path
 
-from run import HERE, LYING_CACHES, WORKLOADS, primary
+from run import HERE, LYING_CACHES, SITES, WORKLOADS, primary
 
-SITES = ["boston", "miami", "seattle", "hamburg", "bergen", "lisbon", "tokyo", "singapore"]
 DESKS = {"boston": "boston,hamburg,lisbon", "tokyo": "tokyo,singapore"}  # Machines of users, which keep their power.
 LEAD_S, DURATION_S = 20, 45
 EXT4_IOC_SHUTDOWN, WITHOUT_FLUSH = 0x8004587D, struct.pack("I", 2)

@@ -14,6 +14,7 @@ from pathlib import Path
 
 HERE = Path(__file__).resolve().parent
 WORKLOADS = HERE.parent / "lab" / "workloads"
+SITES = ["boston", "miami", "seattle", "hamburg", "bergen", "lisbon", "tokyo", "singapore"]
 OUTAGES = ["kill", "pause", "cut_off"]
 DISK_FAULTS = ["wipe_disk", "old_disk", "corrupt_disk"]
 ATTACKS = ["silent", "lie", "equivocate", "replay_old", "slow_leader", "censor"]
@@ -93,6 +94,8 @@ RUNS = {
     "return-f2": lab(
         shape(2, 30), primary("wipe_disk", "boston", 3), primary("kill", "miami", 23), primary("kill", "lisbon", 23)
     ),
+    # f members and a site are lost, so nobody is owed an answer. The lab recovers the rings before its audit.
+    "recovery": lab(shape(1, 12), primary("kill", "miami", 6), fault("kill", 6, site="boston"), excused=SITES),
     **{
         f"{kind}-f{f}": lab(shape(f, 14), fault(kind, 2, None if kind in DISK_FAULTS else 11, role="leader", count=f))
         for kind in OUTAGES + DISK_FAULTS + ATTACKS
