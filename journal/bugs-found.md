@@ -242,3 +242,13 @@ The storms had missed all of them, since no planned attack sends just these mess
   rounds, and every quick failure during the outage had counted as one.
 - **Fix.** A round ends early once more than f members are down or behind, and only rounds that timed out lengthen the wait.
 - **Test.** `crates/client/tests/core/uploads.rs`.
+
+## One liar could keep a large save out for good
+
+- **Symptom.** In `audit/machines.py partitions`, two large saves from Tokyo failed at their deadline, one of them 23 s after the
+  last partition had healed: six members "could not get the content". The seventh, and the nearest, was lying.
+- **Cause.** The partition got every honest member marked as a poor relay. With nobody fit, the nearest member became the entry,
+  even one that had already failed to pass the chunk on. Its next failure renewed the marks on all the others.
+- **Fix.** When no member is fit, the ring's marks are dropped.
+- **Test.** `a_member_that_only_says_it_holds_a_chunk_is_passed_over_even_when_all_others_were_blamed` in
+  `crates/client/tests/core/uploads.rs`.

@@ -55,3 +55,20 @@ fn rounds_that_failed_quickly_do_not_lengthen_the_wait_for_a_chunk() {
     later.entry_answers(true);
     assert_eq!(later.patience(), first.patience());
 }
+
+#[test]
+fn a_member_that_only_says_it_holds_a_chunk_is_passed_over_even_when_all_others_were_blamed() {
+    let mut stage = offering();
+    let liar = ServerId(0);
+    stage.entry_answers(true);
+    stage.sent();
+    for member in [10, 20, 30] {
+        stage.reply(ServerId(member), Reply::Declined(Declined::Behind(None)));
+    }
+    for _ in 0..4 {
+        stage.wait();
+        let entry = stage.sent()[0].0;
+        assert_ne!(entry, liar);
+        stage.reply(entry, Reply::Declined(Declined::Behind(None)));
+    }
+}

@@ -109,12 +109,17 @@ impl Canvass {
     }
 }
 
-fn plan(turn: &Turn, committee: &Committee, passed_over: impl Fn(ServerId) -> bool) -> Way {
-    let (now, knowledge) = (turn.now.instant, &*turn.knowledge);
-    let delay = |from, to| knowledge.directory().delay(from, to);
-    Way::plan(committee, knowledge.site(), delay, |server| {
-        knowledge.is_usable(now, server)
-            && !knowledge.poor_relays.contains(now, server)
+fn plan(turn: &mut Turn, committee: &Committee, passed_over: impl Fn(ServerId) -> bool) -> Way {
+    let now = turn.now.instant;
+    let is_fit = |turn: &Turn, server| {
+        turn.knowledge.is_usable(now, server)
+            && !turn.knowledge.poor_relays.contains(now, server)
             && !passed_over(server)
-    })
+    };
+    // Or the nearest member would be the entry whatever it did, and could get the rest blamed for ever.
+    if !committee.servers().any(|server| is_fit(turn, server)) {
+        turn.knowledge.poor_relays.forgive(committee);
+    }
+    let delay = |from, to| turn.knowledge.directory().delay(from, to);
+    Way::plan(committee, turn.knowledge.site(), delay, |server| is_fit(turn, server))
 }

@@ -73,6 +73,10 @@ impl Way {
 }
 
 impl PoorRelays {
+    pub fn forgive(&mut self, committee: &Committee) {
+        self.0.retain(|server, _| committee.member(*server).is_err());
+    }
+
     pub fn add(&mut self, now: Instant, servers: Vec<ServerId>) {
         self.0.extend(servers.into_iter().map(|server| (server, now + PASSED_OVER_FOR)));
     }

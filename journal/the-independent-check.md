@@ -1,0 +1,77 @@
+# The independent check
+
+Someone who wrote none of Keel listed its promises, recorded what users sent and got back under faults, and judged
+the records with a checker of their own: [audit/](../audit/README.md). No run gave a wrong answer or lost a saved
+version. Four runs left updates without an answer, and two bugs in uploads came of that.
+
+## The promises
+
+From the brief, [guarantees.md](../docs/guarantees.md) and the [runbook](../docs/runbook.md).
+
+| promise | judged by |
+|---|---|
+| A saved version survives f faulty members, a lost site and any power cut. | `saved_versions_survive` |
+| A file has one order of versions, deletes included, and a number has one content. | `one_order_of_versions` |
+| Forged or damaged bytes are never returned, whole or as a range. | `nothing_is_forged` |
+| An update applies at most once, and only if its condition holds. A refused one never applies. | `updates_apply_at_most_once` |
+| A user's reads never go backward, across the files of a project, listings, absences and commands. | `reads_never_go_backward` |
+| A fresh read reflects every update saved before it began. | `fresh_reads_miss_nothing` |
+| A plain read is no older than `--max-stale` and 3 s. | `plain_reads_keep_their_bound` |
+| A user who can reach a quorum gets a definite answer. | `updates_get_answers` |
+| Without a quorum nothing forks, and a recovery loses nothing and reuses no number. | the runs `partitions` and `recovery` |
+| A wiped primary votes again within 20 s. | the runs `return-f1` and `return-f2` |
+
+Not checked here: the certificates themselves, rights and revocation, retention, splits, moving seats, evidence, the S3
+gateway, hostile clients, clock skew, the order of reads across projects of one ring, and anything at peak load.
+
+## Can it fail?
+
+The self-test doctors a true history in 30 ways. And `power-all` was run once with `fsync` made to do nothing from just
+after the run's start: both checkers then found thousands of lost and conflicting versions.
+
+## The runs
+
+The load is `quiet.toml` with large files, listings, ranges and old versions added. Both checkers judged it. Only ours judges
+the `keel` command's records. The first build is from before "Space blocks, syncs and wake-ups by how busy the server is".
+The second has splits and the first fix. The machine had 32 cores and a load average of 65 to 310 from other work for all
+but the last runs, so the waits say little.
+
+**`audit/run.py all`, first build: all 33 runs passed.** That is flood, bad disks, bad caches, twelve kinds of fault on the
+busiest leaders at f = 1 and f = 2, the returns, the recovery, and the three quick runs. Updates went unanswered only at the
+flooded site (8), and in `recovery` (461), where none is owed. The quick runs passed on the second build too, in 127 s.
+Seventeen runs had to be started twice: their working folder had been deleted, and a server panics if it starts in such a folder.
+
+By the lab's own note, a wiped primary voted in all its rings again after 2.0 to 4.1 s in five runs. At a load average of 300 it took
+19.0 s, which its log bears out.
+
+**`audit/machines.py`.** Each site has a network namespace and a disk that drops what was not synced. Every run ends with a
+power cut everywhere and a second audit. The `keel` command runs beside the lab's load.
+
+| run | build | saved, of the lab's load | lost or wrong | unanswered updates | longest save |
+|---|---|---|---|---|---|
+| `power-all`: three cuts of every site | first | 13,176 | 0 | 0 | 33.0 s |
+| | second | 14,756 | 0 | 0 | 4.2 s |
+| `power-random`: 1 to 3 sites every 4 s, with liars | first | 11,107 | 0 | **1,673**, and 7 commands | 46.9 s |
+| | second | 14,858 | 0 | 0 | 6.3 s |
+| `partitions`: one way and both ways, with liars | first | 11,417 | 0 | **1,098** | 48.2 s |
+| | second | 14,269 | 0 | **2** | 9.5 s |
+| `lost-site`, with an equivocator | first | 14,373 | 0 | 0 | 5.5 s |
+
+A wait includes the retry after a lost reply. The two large failures came at a load average of about 200. In `power-random` a
+restarted member then took 2 to 5 s to vote, so a ring seldom had an honest quorum between cuts. That is the likely cause of
+both, but it is not shown: the second runs had newer code as well as a calmer machine. The last two unanswered saves were the
+second bug. `partitions` has not been run since that was fixed.
+
+**Two separate machines,** first build: all 24 servers on one, the users on the other, with an equivocating primary and eight lying
+secondaries. The servers' power was cut three times under load, and once more before the second audit. All 15,445 saved versions
+were found, and the command's 227. One save of 7 MB ended as *unknown*: the first bug. Primaries voted in all their rings 2.5 to
+5.3 s after the last start under load. More machines were not to be had, so random cuts, partitions and a lost site have been
+tested only in namespaces.
+
+## What it found
+
+Both are in [bugs-found.md](bugs-found.md): "A large save sat idle for up to 20 s after a power cut", and "One liar could keep a
+large save out for good". `quiet.toml` alone has no file of more than one chunk, and so shows neither.
+
+Still open: the panic in a deleted working folder, which is in the index's library; and a `keel cp` of 2.5 MB that took 6.3 s
+when its nearest member lied. Each command starts afresh, so it may pay for that liar every time.
