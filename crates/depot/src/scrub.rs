@@ -102,3 +102,21 @@ fn read_map(ring: RingId, from: &Bookmark, yard: &Yard, out: &mut Vec<Action>) -
         None => (next_ring, 0),
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// If this fails, raise the data folder's format with the bytes.
+    #[test]
+    fn the_bytes_of_a_note() {
+        let chunk = ChunkId { project: keel_proof::ProjectId(1), hash: keel_proof::Hash([2; 32]) };
+        for place in [Place::Chunks(Some(chunk)), Place::Map(RingId(3), Bookmark::default())] {
+            let pinned = match place {
+                Place::Chunks(_) => encode(&(0u8, 1u8, 1u128, [2u8; 32])),
+                Place::Map(..) => encode(&(1u8, 3u64, 0u32, 0u32)),
+            };
+            assert_eq!(encode(&place), pinned);
+        }
+    }
+}

@@ -64,3 +64,32 @@ impl Hello {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// If this fails, raise `VERSION` with the bytes. The first refusal must never change.
+    #[test]
+    fn the_bytes_of_both_greetings() {
+        use keel_proof::{Hash, encode};
+        let (cluster, dialer) =
+            (ClusterId(Hash([2; 32])), Dialer { site: SiteId(4), server: Some(ServerId(5)) });
+        let hello = Hello { version: 1, cluster, lane: Lane::Bulk, strand: 3, dialer };
+        assert_eq!(encode(&hello), [&[1, 0][..], &[2; 32], &[2, 3, 4, 0, 1, 5, 0, 0, 0]].concat());
+        assert_eq!(encode(&Welcome::Ok(())), [1]);
+        use Refusal::*;
+        for refusal in
+            [Version { server: 1, dialer: 2 }, Cluster(cluster), Stranger(ServerId(5)), Full, Malformed]
+        {
+            let pinned = match refusal {
+                Version { .. } => vec![0, 0, 1, 0, 2, 0],
+                Cluster(_) => [&[0, 1][..], &[2; 32]].concat(),
+                Stranger(_) => vec![0, 2, 5, 0, 0, 0],
+                Full => vec![0, 3],
+                Malformed => vec![0, 4],
+            };
+            assert_eq!(encode(&Welcome::Err(refusal)), pinned);
+        }
+    }
+}

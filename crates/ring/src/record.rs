@@ -56,3 +56,50 @@ impl From<&Head> for Tip {
 pub fn first_record(voting: &SecretKey) -> Blob {
     encode(&Record::Key(voting.seed())).into()
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// If this fails, old logs would read as damaged: raise the data folder's format with the bytes. What a
+    /// record holds of other crates is pinned with the messages.
+    #[test]
+    fn the_bytes_of_every_record() {
+        let (tip, prepared) =
+            (Tip { height: Height(3), hash: Hash([4; 32]) }, Position { view: View(5), height: Height(6) });
+        let promise = Promise {
+            epoch: Epoch(1),
+            view: View(2),
+            tip: Some(tip),
+            prepared: Some(prepared),
+            fenced: true,
+        };
+        assert_eq!(encode(&promise), encode(&(1u64, 2u64, 1u8, 3u64, [4u8; 32], 1u8, 5u64, 6u64, 1u8)));
+        assert_eq!(*first_record(&SecretKey::from_seed([7; 32])), *encode(&(0u8, [7u8; 32])));
+
+        // Each kind, with every field zero.
+        let zeros = |tag: u8| [&encode(&(1u8, 9u64, tag))[..], &[0; 1024]].concat();
+        let kinds = (0..).map_while(|tag| Record::deserialize(&mut &*zeros(tag)).ok()).map(|record| {
+            let kind = match &record {
+                Record::Key(_) => "key",
+                Record::Seat(ring, _) if *ring != RingId(9) => "of another ring",
+                Record::Seat(_, SeatRecord::Block(_)) => "block",
+                Record::Seat(_, SeatRecord::Promise(_)) => "promise",
+                Record::Seat(_, SeatRecord::Quorum(_)) => "quorum",
+                Record::Seat(_, SeatRecord::Succession(_)) => "succession",
+                Record::Seat(_, SeatRecord::Evidence(_)) => "evidence",
+                Record::Seat(_, SeatRecord::Joining(_)) => "joining",
+            };
+            (kind, encode(&record).len())
+        });
+        let pinned = [
+            ("block", 223),
+            ("promise", 29),
+            ("quorum", 224),
+            ("succession", 229),
+            ("evidence", 247),
+            ("joining", 92),
+        ];
+        assert_eq!(Vec::from_iter(kinds), pinned);
+    }
+}

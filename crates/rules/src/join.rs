@@ -70,3 +70,15 @@ impl Execution {
         Ok(recent.map(|ready| ready.member).filter(|member| *member == sitter.voting_with(member.voting)))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// It is in the Merkle map: if this fails, members of two versions would find different roots.
+    #[test]
+    fn the_bytes_of_a_ready_joiner() {
+        let bytes = [&[0; 70][..], &1u64.to_le_bytes()].concat();
+        assert_eq!(borsh::from_slice::<Ready>(&bytes).unwrap().time, Time(1));
+    }
+}

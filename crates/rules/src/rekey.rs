@@ -50,3 +50,17 @@ impl Execution {
         Ok(())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// It is in the Merkle map: if this fails, members of two versions would find different roots.
+    #[test]
+    fn the_bytes_of_a_backoff() {
+        assert_eq!(
+            keel_proof::encode(&Backoff { last: Time(1), doublings: 2 }),
+            [1, 0, 0, 0, 0, 0, 0, 0, 2, 0, 0, 0]
+        );
+    }
+}

@@ -196,3 +196,17 @@ impl NodeSource for Rationed {
         left.map_err(|_| MissingNode(*hash)).and_then(|_| self.0.node(hash))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// If this fails, raise the data folder's format with the bytes.
+    #[test]
+    fn the_bytes_of_a_checkpoint() {
+        let certificate =
+            Certificate::deserialize_reader(&mut io::Read::chain(&[1][..], io::repeat(0))).unwrap();
+        let pinned = [&[0, 0, 0, 0, 1][..], &[0; 213]].concat();
+        assert_eq!(keel_proof::encode(&Checkpoint { successions: Vec::new(), certificate }), pinned);
+    }
+}

@@ -196,3 +196,28 @@ fn to_io(error: fjall::Error) -> io::Error {
         other => io::Error::new(io::ErrorKind::InvalidData, other),
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// If this fails, raise the data folder's format with the bytes.
+    #[test]
+    fn the_byte_of_every_table() {
+        use Table::*;
+        for table in [Chunks, Packs, Nodes, Checkpoints, Obsolete, Leases, Losses, Loans, Scrub] {
+            let pinned = match table {
+                Chunks => 0,
+                Packs => 1,
+                Nodes => 2,
+                Checkpoints => 3,
+                Obsolete => 4,
+                Leases => 5,
+                Losses => 6,
+                Loans => 7,
+                Scrub => 8,
+            };
+            assert_eq!((encode(&table), table as u8), (vec![pinned], pinned));
+        }
+    }
+}

@@ -106,3 +106,24 @@ pub(super) fn path_in_history(key: &[u8]) -> Option<String> {
 pub(super) fn sweep_key(due: Time, project: ProjectId) -> Vec<u8> {
     [&expiry_key(due)[..], &project.0.to_be_bytes()].concat()
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// It is in the Merkle map: if this fails, members of two versions would find different roots.
+    #[test]
+    fn the_bytes_of_every_note() {
+        use Note::*;
+        for note in [Catalog, Rekeys(ServerId(9)), Owners(ProjectId(9)), Joiner(ServerId(9)), Released] {
+            let pinned = match note {
+                Catalog => vec![0],
+                Rekeys(_) => vec![1, 9, 0, 0, 0],
+                Owners(_) => [&[2, 9][..], &[0; 15]].concat(),
+                Joiner(_) => vec![3, 9, 0, 0, 0],
+                Released => vec![4],
+            };
+            assert_eq!(crate::encode(&note), pinned);
+        }
+    }
+}

@@ -82,3 +82,16 @@ impl Changes {
         self.map.remove(SWEEPS, &schema::sweep_key(due, project))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// It is in the Merkle map: if this fails, members of two versions would find different roots.
+    #[test]
+    fn the_bytes_of_a_sweep() {
+        let reached = Some(Reached { path: "a".into(), number: VersionNumber(3), time: Time(4) });
+        let sweep = Sweep { due: Time(1), project: ProjectId(2), reached };
+        assert_eq!(crate::encode(&sweep), crate::encode(&(1u64, 2u128, 1u8, "a", 3u64, 4u64)));
+    }
+}

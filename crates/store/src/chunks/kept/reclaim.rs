@@ -218,3 +218,19 @@ fn next_live(kept: &Kept, labels: &mut Labels) -> io::Result<(Vec<Live>, bool)> 
     }
     Ok((live, false))
 }
+
+#[cfg(test)]
+mod tests {
+    use keel_proof::{Hash, ProjectId, encode};
+
+    use super::*;
+
+    /// If this fails, raise the data folder's format with the bytes.
+    #[test]
+    fn the_bytes_of_the_entries_for_chunks() {
+        let id = ChunkId { project: ProjectId(1), hash: Hash([2; 32]) };
+        assert_eq!(encode(&key(&id)), [&[0; 15][..], &[1], &[2; 32]].concat());
+        assert_eq!(encode(&Place { pack: 1, offset: 2, size: 3 }), encode(&(1u64, 2u32, 3u32)));
+        assert_eq!(encode(&Loss { waste: 1, holes: 2 }), encode(&(1u64, 2u64)));
+    }
+}

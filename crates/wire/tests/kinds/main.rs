@@ -1,0 +1,60 @@
+//! Every kind of message, and every kind of record that messages and the Merkle map carry, against the length and
+//! hash in `pinned.txt`. A variant without a sample fails too.
+//!
+//! If a line changes, this version cannot talk to the last, or read its disks: raise `VERSION`, and for a
+//! record the data folder's format, along with the line.
+
+mod messages;
+mod records;
+mod samples;
+
+use std::fmt::{Debug, Write};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use keel_proof::{Hash, encode};
+
+trait Sample: BorshSerialize + BorshDeserialize + Debug {}
+impl<T: BorshSerialize + BorshDeserialize + Debug> Sample for T {}
+
+struct Pins(String);
+
+impl Pins {
+    fn structure<T: Sample>(&mut self, sample: T) {
+        self.line(std::any::type_name::<T>().rsplit("::").next().unwrap(), &sample);
+    }
+
+    /// One sample of each variant, in order.
+    fn variants<T: Sample>(&mut self, samples: impl IntoIterator<Item = T>) {
+        let (name, mut tag) = (std::any::type_name::<T>().rsplit("::").next().unwrap(), 0);
+        for sample in samples {
+            let variant: String =
+                format!("{sample:?}").chars().take_while(|it| it.is_alphanumeric()).collect();
+            assert_eq!(
+                encode(&sample)[0],
+                tag,
+                "{name}::{variant} is out of place, or one before it has no sample"
+            );
+            self.line(&format!("{name}::{variant}"), &sample);
+            tag += 1;
+        }
+        let unknown =
+            borsh::from_slice::<T>(&[tag]).is_err_and(|why| why.to_string().contains("variant tag"));
+        assert!(unknown, "variant {tag} of {name} has no sample");
+    }
+
+    fn line<T: Sample>(&mut self, name: &str, sample: &T) {
+        let bytes = encode(sample);
+        assert_eq!(encode(&borsh::from_slice::<T>(&bytes).unwrap()), bytes, "{name}");
+        writeln!(self.0, "{name} {} {}", bytes.len(), &Hash::of_bytes(&bytes).to_string()[..16]).unwrap();
+    }
+}
+
+#[test]
+fn every_kind_has_its_pinned_bytes() {
+    let mut pins = Pins(format!("version {}\n", keel_wire::VERSION));
+    messages::pin(&mut pins);
+    records::pin(&mut pins);
+    let pinned = include_str!("pinned.txt");
+    let changed = Vec::from_iter(pins.0.lines().filter(|line| !pinned.lines().any(|it| it == *line)));
+    assert!(pins.0 == pinned, "pinned.txt differs. It lacks these lines:\n{}", changed.join("\n"));
+}

@@ -1,0 +1,128 @@
+//! What is signed or stored, as well as sent.
+
+use keel_proof::catalog::{Announcement, Invitation, Project, Record, User};
+use keel_proof::*;
+
+use crate::Pins;
+use crate::samples::*;
+
+pub fn pin(pins: &mut Pins) {
+    requests(pins);
+    state(pins);
+    administration(pins);
+    agreement(pins);
+}
+
+fn requests(pins: &mut Pins) {
+    let condition = Condition::Version(NUMBER);
+    pins.variants([
+        Op::Save { condition, content: CONTENT, metadata: metadata() },
+        Op::Delete { condition },
+        Op::Share { grants: vec![(USER, Some(Right::Own))] },
+        Op::Import(Box::new(fact())),
+        Op::Order(Box::new(order())),
+        Op::Rekey { epoch: EPOCH, voting: USER },
+        Op::Join { mandate: mandate(), epoch: EPOCH, voting: USER },
+        Op::FollowCatalog(successions()),
+        Op::Announce { ring: RING, successions: successions() },
+        Op::Enrol(USER),
+        Op::Mark { condition, metadata: metadata(), again: true },
+        Op::Configure(SETTINGS),
+        Op::Erase(NUMBER),
+        Op::Close,
+        Op::Split(mandate()),
+    ]);
+    pins.variants([Condition::Always, Condition::Absent, condition]);
+    pins.variants([
+        Query::Latest(key()),
+        Query::Version(key(), NUMBER),
+        Query::History { key: key(), before: Some(NUMBER), limit: 1 },
+        Query::List {
+            prefix: key(),
+            from: "from".into(),
+            delimiter: Some("/".into()),
+            deleted: true,
+            limit: 1,
+        },
+        Query::Outcome(REQUEST),
+        Query::Right(PROJECT, USER),
+        Query::Ledger(key()),
+    ]);
+}
+
+fn state(pins: &mut Pins) {
+    let (request, content) = (RequestId(HASH), Some(CONTENT));
+    pins.structure(Version {
+        number: NUMBER,
+        author: USER,
+        request,
+        time: TIME,
+        content,
+        metadata: metadata(),
+    });
+    pins.structure(Ledger {
+        settings: SETTINGS,
+        files: 4,
+        live_bytes: 5,
+        old_versions: 6,
+        old_bytes: 7,
+        next_sweep: Some(TIME),
+    });
+    pins.variants([Right::Read, Right::Write, Right::Own]);
+    pins.variants([
+        Outcome::Saved(NUMBER),
+        Outcome::Conflict { latest: NUMBER, live: true },
+        Outcome::Absent(NUMBER),
+        Outcome::Refused(Refusal::Quota),
+    ]);
+    use Refusal::*;
+    pins.variants([NoProject, Denied, Quota, Outdated, Invalid, Latest, NotEmpty]);
+}
+
+fn administration(pins: &mut Pins) {
+    let (name, cuts) = (|| "name".to_owned(), vec![Cut { epoch: EPOCH, height: HEIGHT }]);
+    pins.variants([
+        Record::Administrators(administrators()),
+        Record::Site(site()),
+        Record::Server(server()),
+        Record::Ring(plan()),
+        Record::User(User { key: USER, name: name(), revoked: true }),
+        Record::Project(Project { id: PROJECT, name: name(), home: SITE, faults: 1, owner: USER, salt: 2 }),
+        Record::Departure(SERVER),
+        Record::Announcement(Announcement { committee: committee(), cuts }),
+        Record::Rotation { generation: 1, order: blob() },
+        Record::Invitation(Invitation { ticket: USER, name: name(), expires: TIME }),
+    ]);
+    let to = vec![Sitter { server: SERVER, site: SITE, identity: USER }];
+    pins.variants([
+        Command::Publish(vec![(NUMBER, Record::Departure(SERVER))]),
+        Command::Seat(Seating { ring: RING, from: vec![SERVER], to, expires: TIME }),
+        Command::Fence { ring: RING, epoch: EPOCH },
+        Command::Recover { last: Box::new(head()), next: Box::new(committee()) },
+        Command::Split(Split { ring: RING, range: range(), at: Some(key()), expires: TIME }),
+    ]);
+    pins.variants([Role::Primary, Role::Secondary]);
+    pins.structure(Roster { founding: founding(), amendments: vec![Record::Departure(SERVER)] });
+    let (founding, answer) = (founding(), answer());
+    pins.structure(Voucher {
+        founding,
+        project: fact(),
+        ring: Some(fact()),
+        path: name(),
+        number: NUMBER,
+        answer,
+    });
+}
+
+fn agreement(pins: &mut Pins) {
+    let claim = Claim::Vote(Phase::Commit, BALLOT);
+    pins.variants([
+        claim,
+        Claim::ViewChange { view: VIEW, lock: Some(BALLOT) },
+        Claim::Fresh { nonce: HASH, position: POSITION },
+        Claim::Receipt { project: PROJECT, content: CONTENT, expires: TIME },
+    ]);
+    pins.structure(Statement { cluster: CLUSTER, ring: RING, epoch: EPOCH, claim });
+    pins.variants([Phase::Prepare, Phase::Commit]);
+    pins.variants(successions().into_iter().chain([Succession::Recovery(mandate())]));
+}

@@ -1,0 +1,216 @@
+//! One value of each structure. Within each, fields of one size differ, so that swapping two changes the bytes.
+
+use std::sync::Arc;
+
+use keel_proof::catalog::Fact;
+use keel_proof::content::{ChunkId, Content};
+use keel_proof::*;
+use keel_wire::Tag;
+use keel_wire::admin::*;
+use keel_wire::ring::{Asker, Parcel, Standing, Update, ViewChange, Vote};
+use keel_wire::tree::{Span, Tip};
+
+pub const TAG: Tag = Tag(101);
+pub const RING: RingId = RingId(102);
+pub const EPOCH: Epoch = Epoch(103);
+pub const VIEW: View = View(104);
+pub const HEIGHT: Height = Height(105);
+pub const TIME: Time = Time(106);
+pub const NUMBER: VersionNumber = VersionNumber(107);
+pub const SERVER: ServerId = ServerId(108);
+pub const SITE: SiteId = SiteId(109);
+pub const PROJECT: ProjectId = ProjectId(110);
+pub const HASH: Hash = Hash([111; 32]);
+pub const CLUSTER: ClusterId = ClusterId(Hash([112; 32]));
+pub const USER: PublicKey = PublicKey([113; 32]);
+pub const SIGNATURE: Signature = Signature([114; 64]);
+
+pub const PASS: Pass = Pass { user: USER, signature: SIGNATURE };
+pub const CHUNK: ChunkId = ChunkId { project: PROJECT, hash: HASH };
+pub const CONTENT: Content = Content { size: 1, root: HASH, depth: 2 };
+pub const POSITION: Position = Position { view: VIEW, height: HEIGHT };
+pub const BALLOT: Ballot = Ballot { position: POSITION, head: HASH };
+pub const REQUEST: RequestKey = RequestKey { expires: TIME, id: RequestId(HASH) };
+pub const ASKER: Asker = Asker { tag: TAG, ring: RING, epoch: EPOCH };
+pub const SPAN: Span = Span { start: 1, end: 2 };
+pub const MEMBER: Member = Member { server: SERVER, site: SITE, identity: USER, voting: PublicKey([1; 32]) };
+pub const SETTINGS: Settings = Settings { keep_seconds: Some(1), keep_versions: Some(2), quota: Some(3) };
+
+pub fn blob() -> Blob {
+    vec![1, 2, 3].into()
+}
+
+pub fn key() -> Key {
+    Key::new(PROJECT, "a/b")
+}
+
+pub fn range() -> KeyRange {
+    KeyRange { start: key(), end: Key::new(PROJECT, "z") }
+}
+
+pub fn metadata() -> Metadata {
+    [("name".into(), blob())].into()
+}
+
+/// It has a sibling on each side.
+pub fn path() -> MerklePath {
+    borsh::from_slice(&encode(&vec![(0u8, HASH), (1u8, CLUSTER.0)])).unwrap()
+}
+
+pub fn seal() -> Seal {
+    Seal { path: path(), signature: SIGNATURE }
+}
+
+pub fn head() -> Head {
+    let [parent, batch, root] = [1, 2, 3].map(|byte| Hash([byte; 32]));
+    let (cluster, ring, epoch, height, time) = (CLUSTER, RING, EPOCH, HEIGHT, TIME);
+    Head { cluster, ring, range: range(), epoch, height, parent, time, batch, root, handover: Some(HASH) }
+}
+
+pub fn quorum() -> Arc<Quorum> {
+    Arc::new(Quorum { phase: Phase::Commit, view: VIEW, head: head(), votes: vec![(SERVER, seal())] })
+}
+
+pub fn certificate() -> Certificate {
+    Certificate(quorum())
+}
+
+pub fn committee() -> Committee {
+    let (recovered_from, members) = (Some(HASH), vec![MEMBER]);
+    Committee {
+        cluster: CLUSTER,
+        ring: RING,
+        epoch: EPOCH,
+        range: range(),
+        first_view: VIEW,
+        recovered_from,
+        members,
+    }
+}
+
+pub fn successions() -> Vec<Succession> {
+    vec![Succession::Handover { certificate: certificate(), successors: vec![committee()] }]
+}
+
+pub fn administrators() -> Administrators {
+    Administrators { keys: [USER].into(), threshold: 1 }
+}
+
+pub fn order() -> Order {
+    let command = Command::Fence { ring: RING, epoch: EPOCH };
+    Order { cluster: CLUSTER, command, signatures: vec![(USER, SIGNATURE)] }
+}
+
+pub fn mandate() -> Box<Mandate> {
+    let charter = Charter { administrators: administrators(), layout: HASH };
+    Box::new(Mandate { charter, rotations: vec![order()], order: order() })
+}
+
+pub fn receipt() -> Receipt {
+    Receipt { server: SERVER, epoch: EPOCH, expires: TIME, seal: seal() }
+}
+
+pub fn entry() -> Entry {
+    let request =
+        Request { cluster: CLUSTER, author: USER, expires: TIME, nonce: 1, key: key(), op: Op::Close };
+    Entry { signed: SignedRequest { request, signature: SIGNATURE }, receipts: vec![receipt()] }
+}
+
+pub fn block() -> Arc<Block> {
+    Arc::new(Block { head: head(), batch: Batch { view: VIEW, entries: vec![entry()] } })
+}
+
+pub fn answer() -> Answer {
+    Answer { successions: successions(), certificate: certificate(), proof: Proof(vec![blob()]) }
+}
+
+pub fn fact() -> Fact {
+    Fact { path: "fact".into(), answer: answer() }
+}
+
+pub fn attestation() -> Attestation {
+    Attestation { server: SERVER, position: POSITION, seal: seal() }
+}
+
+pub fn freshness() -> Option<Freshness> {
+    Some(Freshness { path: path(), attestations: vec![attestation()] })
+}
+
+pub fn evidence() -> Evidence {
+    let votes = [(HASH, seal()), (CLUSTER.0, seal())];
+    Evidence { ring: RING, epoch: EPOCH, culprit: SERVER, phase: Phase::Commit, position: POSITION, votes }
+}
+
+pub fn site() -> Site {
+    Site { id: SITE, name: "site".into(), round_trips_ms: vec![(SITE, 1)] }
+}
+
+pub fn server() -> Server {
+    let (name, address) = ("server".into(), "address".into());
+    Server { id: SERVER, name, site: SITE, role: Role::Secondary, address, identity: USER }
+}
+
+pub fn plan() -> RingPlan {
+    RingPlan { ring: RING, members: vec![MEMBER] }
+}
+
+pub fn founding() -> Founding {
+    let (sites, servers, rings) = (vec![site()], vec![server()], vec![plan()]);
+    Founding { name: "cluster".into(), time: TIME, administrators: administrators(), sites, servers, rings }
+}
+
+pub fn update() -> Update {
+    Update { entry: entry(), content: blob() }
+}
+
+pub fn parcel() -> Parcel {
+    Parcel { block: block(), contents: vec![blob()] }
+}
+
+pub fn vote() -> Vote {
+    Vote { phase: Phase::Commit, ballot: BALLOT, seal: seal() }
+}
+
+pub fn view_change() -> ViewChange {
+    ViewChange { view: VIEW, lock: Some(BALLOT), seal: seal() }
+}
+
+pub fn standing() -> Standing {
+    Standing {
+        nonce: HASH,
+        successions: successions(),
+        certificate: Some(certificate()),
+        lock: None,
+        your_votes: vec![vote()],
+        your_view_change: Some(view_change()),
+    }
+}
+
+pub fn tip() -> Tip {
+    Tip { successions: successions(), certificate: certificate() }
+}
+
+pub fn report() -> Report {
+    let seat = SeatReport {
+        ring: RING,
+        successions: successions(),
+        certificate: Some(certificate()),
+        kept: None,
+        evidence: vec![evidence()],
+        view: VIEW,
+        activity: Activity::Copying,
+        stocktaking: Some(Stocktaking { epoch: EPOCH, bytes: 1, lacking: 2 }),
+        updates: 3,
+    };
+    Report {
+        voting: USER,
+        seats: vec![seat],
+        doubts: vec![Doubt { server: SERVER, failed: 1, evasive: true }],
+    }
+}
+
+pub fn holdings() -> Holdings {
+    let held =
+        HeldRing { ring: RING, served: Some((HEIGHT, TIME)), copy: Some(Copying { bytes: 1, millis: 2 }) };
+    Holdings { clock: TIME, space: Some(Space { free: 3, total: 4 }), rings: vec![held] }
+}
