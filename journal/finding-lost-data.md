@@ -23,6 +23,10 @@ one, and in none did an honest member blame an honest one whose disk was sound.
 **A wrong guess.** It seemed obvious that a member should fetch a chunk that it is challenged for and lacks. That
 brought expired chunks back: see [bugs-found.md](bugs-found.md).
 
+**On real servers.** In `keel demo`, with 60 files of 200 kB, one primary's packs were overwritten with zeros. Within 100 s of the
+files turning ten minutes old it had failed 17 challenges, and `keel status` named it and exited with 8. It had mended only
+those chunks, since a census does not read what is listed. So a failed challenge now also ends the scrub's rest.
+
 **What it does not catch.** A liar that fetches the chunk from another member when it is asked. And a verdict is unsigned,
 so it cannot be evidence: `keel status` takes it seriously only from more than f members.
 

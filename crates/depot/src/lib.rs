@@ -145,6 +145,7 @@ impl Machine for Depot {
                 let stocked = || self.census.has_counted(asked.ring) && !self.fill.is_filling(asked.ring);
                 if challenge::respond(now, (from, tag), asked, stocked, &mut self.yard, out) {
                     self.census.hasten(now, asked.ring);
+                    self.scrub.hasten(now);
                 }
             }
             Input::Message(Peer::Server(from), Message::Depot(ToDepot::Response(tag, response))) => {

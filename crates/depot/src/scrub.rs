@@ -65,6 +65,13 @@ impl Scrub {
         }
     }
 
+    /// Cuts the rest between two rounds short.
+    pub fn hasten(&mut self, now: Instant) {
+        if self.place == START {
+            self.next_step = self.next_step.min(now + AFTER_START);
+        }
+    }
+
     pub fn deadline(&self) -> Instant {
         self.next_step
     }

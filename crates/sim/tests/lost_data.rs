@@ -78,6 +78,15 @@ fn a_member_that_dropped_its_chunks_is_found_and_reported_and_mends_itself() {
 }
 
 #[test]
+fn a_failed_challenge_wakes_the_scrub() {
+    let mut sim = cluster(challenging);
+    save_files(&mut sim, [64; 200]);
+    sim.run_for(secs(15));
+    sim.rot_chunks(HOLDER);
+    assert!(is_whole_within(&mut sim, 20) && sim.rare.contains_key("chunk damaged"));
+}
+
+#[test]
 fn a_member_that_ignores_challenges_is_reported() {
     let mut sim = cluster(challenging);
     save_files(&mut sim, [4096]);

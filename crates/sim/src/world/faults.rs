@@ -166,6 +166,13 @@ impl Sim {
         self.change(server, |host| host.disk.drop_chunks());
     }
 
+    /// As [`Damage::Chunks`], but the server runs on.
+    pub fn rot_chunks(&mut self, server: ServerId) {
+        self.tell_of(format_args!("s{server}'s chunks rot"));
+        self.suspects.damaged.insert(server);
+        self.change(server, |host| host.disk.damage(Damage::Chunks, &mut host.dice));
+    }
+
     /// The server runs on, and is told nothing. Gives how many Merkle nodes had this text.
     pub fn drop_nodes_with(&mut self, server: ServerId, text: &str) -> usize {
         self.tell_of(format_args!("s{server}'s disk drops the nodes with {text:?}"));

@@ -211,12 +211,7 @@ impl Judge<'_> {
                 _ => self.find(Severity::Degraded, false, Some(ring), format!("{name} {doing}")),
             }
             if is_member {
-                self.challenges(
-                    surveyed,
-                    server,
-                    |doubt| doubt.failed > 0,
-                    "has lost content; check its disk",
-                );
+                self.challenges(surveyed, server, |doubt| doubt.failed > 0, "has lost content");
             }
             if is_member && matches!(stage, Stage::Voting) {
                 self.challenges(
@@ -236,13 +231,13 @@ impl Judge<'_> {
     /// Up to f members may be slandering it.
     fn challenges(&mut self, surveyed: &RingSurvey, server: ServerId, kind: fn(&Doubt) -> bool, what: &str) {
         let (directory, committee) = (self.operator.directory(), surveyed.committee());
-        let doubters = self.survey.doubters(surveyed, server, kind);
-        let severity = if doubters.len() > committee.faults() { Severity::Degraded } else { Severity::Fine };
-        if !doubters.is_empty() {
-            let names = Vec::from_iter(doubters.into_iter().map(|it| directory.server_name(it))).join(", ");
-            let text = format!("according to {names}, {} {what}", directory.server_name(server));
-            self.find(severity, false, Some(committee.ring), text);
-        }
+        let (severity, who) = match self.survey.doubters(surveyed, server, kind).len() {
+            0 => return,
+            few if few <= committee.faults() => (Severity::Fine, "too few members to be sure"),
+            _ => (Severity::Degraded, "several members; check its disk"),
+        };
+        let text = format!("{} {what}, say {who}", directory.server_name(server));
+        self.find(severity, false, Some(committee.ring), text);
     }
 
     /// What an earlier job left undone.
