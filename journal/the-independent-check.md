@@ -33,7 +33,8 @@ after the run's start: both checkers then found thousands of lost and conflictin
 
 The load is `quiet.toml` with large files, listings, ranges and old versions added. Both checkers judged it. Only ours judges
 the `keel` command's records. The first build is from before "Space blocks, syncs and wake-ups by how busy the server is".
-The second has splits and the first fix. The machine had 32 cores and a load average of 65 to 310 from other work for all
+The second has splits and the first fix, and the third has both fixes.
+The machine had 32 cores and a load average of 65 to 310 from other work for all
 but the last runs, so the waits say little.
 
 **`audit/run.py all`, first build: all 33 runs passed.** That is flood, bad disks, bad caches, twelve kinds of fault on the
@@ -55,12 +56,13 @@ power cut everywhere and a second audit. The `keel` command runs beside the lab'
 | | second | 14,858 | 0 | 0 | 6.3 s |
 | `partitions`: one way and both ways, with liars | first | 11,417 | 0 | **1,098** | 48.2 s |
 | | second | 14,269 | 0 | **2** | 9.5 s |
+| | third | 14,274 | 0 | 0 | 13.4 s |
 | `lost-site`, with an equivocator | first | 14,373 | 0 | 0 | 5.5 s |
 
 A wait includes the retry after a lost reply. The two large failures came at a load average of about 200. In `power-random` a
 restarted member then took 2 to 5 s to vote, so a ring seldom had an honest quorum between cuts. That is the likely cause of
 both, but it is not shown: the second runs had newer code as well as a calmer machine. The last two unanswered saves were the
-second bug. `partitions` has not been run since that was fixed.
+second bug.
 
 **Two separate machines,** first build: all 24 servers on one, the users on the other, with an equivocating primary and eight lying
 secondaries. The servers' power was cut three times under load, and once more before the second audit. All 15,445 saved versions
