@@ -22,7 +22,7 @@ const LEAST_WIDTH: usize = 16;
 /// Longer than any save's round trips, so that one crowd narrows the gate once.
 const NARROWING_SPACING: Duration = Duration::from_millis(400);
 
-/// How long a ring counts as crowded. Meanwhile it takes this many answers to widen the gate by one.
+/// How long a ring counts as crowded. So long after a narrowing, it takes this many answers to widen by one.
 const CROWDED: Duration = Duration::from_secs(5);
 const CAUTIOUS_ANSWERS: usize = 8;
 
@@ -31,6 +31,7 @@ pub(crate) struct Gate {
     width: usize,
     answers: usize,
     narrowed: Option<Instant>,
+    crowded: Option<Instant>,
     waiting: BTreeMap<PublicKey, VecDeque<Tag>>,
     turns: VecDeque<PublicKey>,
 }
@@ -38,7 +39,7 @@ pub(crate) struct Gate {
 impl Default for Gate {
     fn default() -> Self {
         let (waiting, turns) = Default::default();
-        Self { open: 0, width: FIRST_WIDTH, answers: 0, narrowed: None, waiting, turns }
+        Self { open: 0, width: FIRST_WIDTH, answers: 0, narrowed: None, crowded: None, waiting, turns }
     }
 }
 
@@ -71,20 +72,23 @@ impl Gate {
 
     pub fn answered(&mut self, now: Instant) {
         self.answers += 1;
-        let earned = !self.is_crowded(now) || self.answers.is_multiple_of(CAUTIOUS_ANSWERS);
+        let earned = self.narrowed.is_none_or(|at| now.since(at) >= CROWDED)
+            || self.answers.is_multiple_of(CAUTIOUS_ANSWERS);
         self.width += usize::from(earned && self.open > self.width / 2);
     }
 
     /// f+1 members have turned an update away.
-    pub fn turned_away(&mut self, now: Instant) {
-        if self.narrowed.is_none_or(|at| now.since(at) > NARROWING_SPACING) {
+    /// Unless the leader is among them, the ring can take more updates, but not more copies of them.
+    pub fn turned_away(&mut self, now: Instant, by_leader: bool) {
+        self.crowded = Some(now);
+        if by_leader && self.narrowed.is_none_or(|at| now.since(at) > NARROWING_SPACING) {
             self.narrowed = Some(now);
             self.width = (self.open.min(self.width) * 3 / 4).max(LEAST_WIDTH);
         }
     }
 
     pub fn is_crowded(&self, now: Instant) -> bool {
-        self.narrowed.is_some_and(|at| now.since(at) < CROWDED)
+        self.crowded.is_some_and(|at| now.since(at) < CROWDED)
     }
 }
 

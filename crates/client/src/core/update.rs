@@ -245,8 +245,9 @@ impl Update {
         if self.sent_in < Some(committee.epoch) {
             self.submit_to_all(turn);
         } else if busy {
-            if self.busy.insert(from) && self.busy.len() == committee.faults() + 1 {
-                turn.knowledge.ring(self.ring).gate.turned_away(turn.now.instant);
+            if self.busy.insert(from) && self.busy.len() > committee.faults() {
+                let ring = turn.knowledge.ring(self.ring);
+                ring.gate.turned_away(turn.now.instant, self.busy.contains(&ring.leader()));
             }
             // Only the leader needs it again. The others' answers are a sign of the load.
             if from == turn.knowledge.ring(self.ring).leader() && self.retry.is_none() {

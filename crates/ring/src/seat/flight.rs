@@ -19,6 +19,10 @@ const MOST_WINDOW: usize = 128 * 1024 * 1024;
 /// How much longer than it should a block may take before it is late.
 const LATE_AFTER: Duration = Duration::from_millis(40);
 
+/// A little lateness may be the machines' and not this ring's doing. The window then only grows slowly,
+/// for to shrink it would starve the busiest ring and cure nothing.
+const TOLERATED: Duration = Duration::from_millis(100);
+
 pub(super) struct Flight {
     blocks: VecDeque<Flown>,
     weight: usize,
@@ -48,10 +52,10 @@ impl Flight {
         while let Some(block) = self.blocks.pop_front_if(|block| block.height <= height) {
             let took = now.since(block.since);
             self.quickest = Some(self.quickest.map_or(took, |quickest| quickest.min(took)));
-            let window = if took > self.allowed() {
+            let window = if took > self.allowed() + TOLERATED {
                 self.window.saturating_sub(block.weight / 2)
             } else if self.weight > self.window / 2 {
-                self.window + block.weight
+                self.window + if took > self.allowed() { block.weight / 8 } else { block.weight }
             } else {
                 // A window that is not used says nothing of what the members can take now.
                 self.window.saturating_sub(if self.weight < self.window / 4 { block.weight / 4 } else { 0 })
