@@ -8,8 +8,8 @@ use keel_machine::Instant;
 use keel_proof::ServerId;
 
 /// The work a second that every primary is expected to manage, over all its rings. Below it, being busy
-/// is no excuse for a leader.
-const CAPACITY: u64 = 7_000;
+/// is no excuse for a leader, so it must be well above an ordinary peak and its bursts.
+const CAPACITY: u64 = 11_000;
 
 /// Content counts as one more update for each this many bytes.
 const BYTES_PER_UPDATE: u64 = 16 * 1024;

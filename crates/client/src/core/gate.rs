@@ -72,8 +72,7 @@ impl Gate {
 
     pub fn answered(&mut self, now: Instant) {
         self.answers += 1;
-        let earned = self.narrowed.is_none_or(|at| now.since(at) >= CROWDED)
-            || self.answers.is_multiple_of(CAUTIOUS_ANSWERS);
+        let earned = !self.is_backed_up(now) || self.answers.is_multiple_of(CAUTIOUS_ANSWERS);
         self.width += usize::from(earned && self.open > self.width / 2);
     }
 
@@ -85,6 +84,11 @@ impl Gate {
             self.narrowed = Some(now);
             self.width = (self.open.min(self.width) * 3 / 4).max(LEAST_WIDTH);
         }
+    }
+
+    /// Whether the leader too has lately said that it has more than it can take.
+    pub fn is_backed_up(&self, now: Instant) -> bool {
+        self.narrowed.is_some_and(|at| now.since(at) < CROWDED)
     }
 
     pub fn is_crowded(&self, now: Instant) -> bool {

@@ -21,7 +21,8 @@ const LONGEST_RESEND: Duration = Duration::from_secs(3);
 const FIRST_BUSY_PAUSE: Duration = Duration::from_millis(50);
 
 /// In a crowded ring every update is late, and showing each to every member would crowd it more. One in
-/// this many still is, which keeps the leader's clock running. The rest are given this much longer.
+/// this many still is, which keeps the leader's clock running. If the leader says that it is busy too, the rest
+/// are given this much longer.
 const SAMPLE: u8 = 16;
 const CROWDED_PATIENCE: Duration = Duration::from_secs(2);
 
@@ -79,7 +80,7 @@ impl Update {
             (turn.now.instant, self.leader, turn.knowledge.committee(self.ring).faults());
         let spared = turn.knowledge.ring(self.ring).gate.is_crowded(now)
             && !turn.knowledge.draw().0[0].is_multiple_of(SAMPLE);
-        if spared {
+        if spared && turn.knowledge.ring(self.ring).gate.is_backed_up(now) {
             self.late = self.late + CROWDED_PATIENCE;
         }
         let untried = turn.knowledge.suspicion.tries(now, leader);
