@@ -77,3 +77,34 @@ large save out for good". `quiet.toml` alone has no file of more than one chunk,
 
 Still open: the panic in a deleted working folder, which is in the index's library; and a `keel cp` of 2.5 MB that took 6.3 s
 when its nearest member lied. Each command starts afresh, so it may pay for that liar every time.
+
+## Repeated on the final code
+
+A second person who wrote none of Keel ran these, once each, on 967ab21, "Keep an ordinary peak from counting as overload,
+which excused a slow leader". The load average was 9 to 63. All four passed: nothing lost or wrong, and every update answered.
+
+| run | saved | failed reads | longest save |
+|---|---|---|---|
+| `quick-f1` | 11,149 | 0 | 1.4 s |
+| `quick-f2` | 11,006 | 0 | 3.1 s |
+| `quick-commands` | 262 | 0 | 8.2 s |
+| `power-random`, the lab's load | 14,130 | 112 of 107,416 | 13.3 s |
+| `power-random`, the `keel` command | 130 | 0 | 10.5 s |
+
+The other runs were not repeated. No rule demands an answer to a read before the audit, and the 112 were not looked into.
+
+The list of promises covers all five in the README. Add these, from guarantees.md, to what is not checked here: how much time
+a liar costs, bounds on memory, a request's expiry and how long its outcome is kept, stolen keys of past epochs, and that
+plain reads go on without a quorum.
+
+Three of the simulator's checks had been changed, and were read against what they replaced.
+
+- **`has_voted_since`.** Under a lying leader a member must be fit, and its final height must rise. That is stricter than
+  fit alone. It is weaker than the first form, a vote, which a liar can deny to an honest member. One rise is enough, so it
+  does not show that the member reached the others.
+- **`kept`, within one committee.** That is stricter than 2f+1 copies on any primaries, but for one case: once a recovery has
+  shrunk a ring of seven to four, three copies pass where five were needed. As before, copies on members that have left can
+  satisfy it, so it does not show that their successors have the bytes.
+- **`kept`, skipping replaced versions.** That is weaker, and wider than it need be: any request to configure a project,
+  even a refused one, exempts all its replaced versions, whatever the limits. No storm configures a project, and no test did
+  before this change, so nothing that was checked has ceased to be. Early expiry is left to the tests of retention.
