@@ -252,3 +252,13 @@ The storms had missed all of them, since no planned attack sends just these mess
 - **Fix.** When no member is fit, the ring's marks are dropped.
 - **Test.** `a_member_that_only_says_it_holds_a_chunk_is_passed_over_even_when_all_others_were_blamed` in
   `crates/client/tests/core/uploads.rs`.
+
+## A restarted follower blamed an honest witness
+
+- **Symptom.** Seeds 3044, 7573, 28514 and 30821 of the simulator: "the honest are not accused: s8 accuses s6: it is of epoch 1,
+  not epoch 0". The witness was then shunned for 64 s. No answer was wrong.
+- **Cause.** A follower that knew epoch 1 asked a witness for its tip, lost power, came back knowing only epoch 0, and asked
+  again. The answer to the first question arrived and was taken for the second's. It rightly left out the handover, so it could
+  not be verified. The first guess, that a sender forgot a succession, was wrong. By the code, an offer of a copy had the same flaw.
+- **Fix.** A tip that leaves out successions that we lack is ignored. A liar gains nothing by it that silence would not give.
+- **Test.** `an_answer_to_what_was_asked_before_a_restart_blames_nobody` in `crates/tree/tests/tree/following.rs`.

@@ -187,6 +187,14 @@ pub fn verify_tip(
     }
 }
 
+/// Whether a tip leaves out successions that `known` lacks. That is no lie: it may answer what we asked
+/// before a restart, when we knew of more epochs than our disk did.
+pub fn skips_epochs(known: &Lineage, tip: &Tip) -> bool {
+    let head = &tip.certificate.head;
+    let needed = (head.epoch.0 as usize).saturating_add(head.handover.is_some().into());
+    needed > known.committee().epoch.0 as usize + tip.successions.len()
+}
+
 /// Orders heads. A recovery that lost some may go back in height, but only in a later epoch.
 pub fn progress(head: &Head) -> (Epoch, Height) {
     (head.epoch, head.height)

@@ -18,7 +18,7 @@ use keel_proof::{Blob, Epoch, Hash, Head, Height, Invalid, Lineage, ServerId, Su
 use keel_wire::admin::Copying;
 use keel_wire::tree::{Tip, ToHolder};
 
-use crate::chain::{epoch_after, progress, verify_tip};
+use crate::chain::{epoch_after, progress, skips_epochs, verify_tip};
 use crate::follow::Offence;
 use crate::turn::Turn;
 use descent::Descent;
@@ -113,6 +113,9 @@ impl Transfer {
     pub fn on_pinned(&mut self, turn: &mut Turn, from: ServerId, tip: Tip) {
         let Stage::Choosing { silent, best } = &mut self.stage else { return };
         let Some(at) = silent.iter().position(|source| *source == from) else { return };
+        if skips_epochs(&self.lineage, &tip) {
+            return;
+        }
         silent.swap_remove(at);
         let head = &tip.certificate.head;
         let lowest = best.as_ref().map_or(self.floor, |(_, best)| progress(&best.certificate.head));

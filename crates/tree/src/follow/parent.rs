@@ -11,7 +11,7 @@ use keel_machine::Instant;
 use keel_proof::{Head, Height, Lineage, ServerId};
 use keel_wire::tree::{Tip, ToHolder};
 
-use crate::chain::verify_tip;
+use crate::chain::{skips_epochs, verify_tip};
 use crate::turn::Turn;
 
 /// How often we renew our seat, and ask one witness.
@@ -212,7 +212,7 @@ impl Parent {
         self.ahead.retain(|_, (tip, _)| held < Some(tip.certificate.head.height));
         let late = self.ahead.extract_if(.., |_, (_, due)| turn.passed(*due)).next();
         let Some((witness, (tip, _))) = late else { return };
-        if tip.certificate.head.epoch < lineage.committee().epoch {
+        if tip.certificate.head.epoch < lineage.committee().epoch || skips_epochs(lineage, &tip) {
             return;
         }
         match verify_tip(&turn.place.context.verifier, lineage, tip) {

@@ -152,6 +152,31 @@ fn a_witness_that_forges_a_higher_head_moves_nobody() {
 }
 
 #[test]
+fn an_answer_to_what_was_asked_before_a_restart_blames_nobody() {
+    for copying in [false, true] {
+        let mut world = World::new(1);
+        let server = world.ranked(MEMBERLESS)[0];
+        world.rekey(ServerId(0));
+        world.run_busy(ms(500));
+        // It is answered as when it still knew of the handover. Without pushes, it turns to witnesses.
+        world.meddler = Box::new(move |_, to, message| {
+            match between_holders(message) {
+                Some(ToHolder::Compare(known) | ToHolder::Pin(known)) => *known = Epoch(1),
+                Some(ToHolder::Push(_)) if to == server && !copying => return None,
+                _ => {}
+            }
+            Some(ms(0))
+        });
+        world.wipe(server);
+        world.run_busy(ms(3000));
+        assert!(world.blamed().is_empty());
+        world.silence(&[]);
+        world.run_busy(ms(6000));
+        assert!(world.is_current(server));
+    }
+}
+
+#[test]
 fn a_restarted_secondary_catches_up_before_it_answers_unless_it_is_cut_off() {
     let mut world = World::new(1);
     let server = world.ranked(MEMBERLESS)[0];
