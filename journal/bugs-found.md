@@ -262,3 +262,13 @@ The storms had missed all of them, since no planned attack sends just these mess
   not be verified. The first guess, that a sender forgot a succession, was wrong. By the code, an offer of a copy had the same flaw.
 - **Fix.** A tip that leaves out successions that we lack is ignored. A liar gains nothing by it that silence would not give.
 - **Test.** `an_answer_to_what_was_asked_before_a_restart_blames_nobody` in `crates/tree/tests/tree/following.rs`.
+## The simulator held a save against members that had not ordered it
+
+- **Symptom.** Seed 5709 broke "saved content is on 2f+1 disks": two of epoch 1's four members lacked a large file.
+- **Cause.** The checker. The file was ordered in epoch 0 on the receipts of s1, s2 and s3, and then s6 took s1's seat. The
+  user heard of it late, under a certificate of epoch 1, and the checker took that for the epoch of the save. s6 had
+  fetched the file but not yet synced it. The leaver had not yet deleted anything, as rule M3 demands. Told a moment
+  before the handover, the same save on the same disks would have passed.
+- **Fix.** The checker starts from the epoch of the block that holds the request. And every storm now ends with a demand
+  that it did not make before: within a minute, 2f+1 of the *present* members have every saved file.
+- **Test.** `a_save_that_is_told_of_after_a_handover_rests_on_the_members_that_ordered_it` in `crates/sim/tests/seats.rs`.

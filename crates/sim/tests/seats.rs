@@ -500,9 +500,8 @@ fn a_rolling_restart_hands_leadership_over_first() {
 }
 
 /// The leaver is one of just 2f+1 that have the file when its seat moves.
-#[test]
-fn leavers_keep_a_recent_file_until_their_successors_have_fetched_it() {
-    let (mut sim, leaver) = (cluster(1, [0]), ServerId(0));
+fn hand_over_a_recent_file(leaver: ServerId) -> (Sim, VersionNumber) {
+    let mut sim = cluster(1, [0]);
     let joiner = Node::Server(sim.shape.spare(0));
     let is_content = move |to, message: &Message| {
         matches!(message, Message::Depot(_)) && (to == Node::Server(ServerId(2)) || to == joiner)
@@ -520,6 +519,25 @@ fn leavers_keep_a_recent_file_until_their_successors_have_fetched_it() {
     assert!(sim.run_until(JOB, |sim| !sim.members(RING).contains(&leaver)));
     sim.run_for(secs(10));
     assert_eq!(sim.check(), Ok(()));
+    (sim, latest)
+}
+
+#[test]
+fn a_save_that_is_told_of_after_a_handover_rests_on_the_members_that_ordered_it() {
+    let (mut sim, _) = hand_over_a_recent_file(ServerId(0));
+    let save = sim.history.calls.iter().rposition(|call| matches!(call.ask, Ask::Save(..))).unwrap();
+    assert!(matches!(sim.call(1, Ask::Recall(CallId(save))).outcome(), Some(Outcome::Saved(_))));
+    assert_eq!(sim.check(), Ok(()));
+    assert_eq!(sim.check_handed_on().unwrap_err().promise, "saved content is on 2f+1 disks");
+
+    sim.reconnect();
+    assert!(sim.run_until(JOB, |sim| sim.check_handed_on().is_ok()));
+}
+
+#[test]
+fn leavers_keep_a_recent_file_until_their_successors_have_fetched_it() {
+    let leaver = ServerId(0);
+    let (mut sim, latest) = hand_over_a_recent_file(leaver);
 
     // Now only the leaver will give it to the others.
     sim.reconnect();

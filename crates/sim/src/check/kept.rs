@@ -41,7 +41,7 @@ fn may_have_expired(history: &History, key: &Key, number: VersionNumber) -> bool
     history.calls.iter().any(limits) && history.calls.iter().any(replaces)
 }
 
-/// Some one of the `keepers` has the chunks on 2f+1 of its own members: the committee that certified them, or
+/// Some one of the `keepers` has the chunks on 2f+1 of its own members: the committee that ordered them, or
 /// one that took over from it. A faulty member counts as having a copy, since it is among the f that may not.
 pub fn kept<'a>(
     chunks: &[ChunkId],

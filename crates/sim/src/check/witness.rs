@@ -12,7 +12,7 @@ use std::time::Duration;
 use keel_proof::{
     Ballot, Certificate, Claim, Committee, Directory, Epoch, Hash, Head, Height, Lineage, Phase, Position,
 };
-use keel_proof::{Key, RingId, ServerId, Verifier, View};
+use keel_proof::{Block, Key, Request, RequestKey, RingId, ServerId, Verifier, View};
 use keel_wire::Message;
 use keel_wire::reply::Reply;
 use keel_wire::ring::{ToMember, ToRing};
@@ -30,6 +30,8 @@ pub struct Witness {
     /// When its pulses last showed a higher final head than the one before, and the height that they last showed.
     pub last_rise: BTreeMap<(ServerId, RingId), (Duration, Height)>,
     finals: BTreeMap<(RingId, Height), Head>,
+    /// The epoch of the first final block that holds each request.
+    ordered: BTreeMap<RequestKey, Epoch>,
     /// Of every head that was proposed.
     parents: BTreeMap<Hash, Hash>,
     /// The longest that any server has.
@@ -53,6 +55,7 @@ impl Witness {
             last_fit: BTreeMap::new(),
             last_rise: BTreeMap::new(),
             finals: BTreeMap::new(),
+            ordered: BTreeMap::new(),
             parents: BTreeMap::new(),
             lineages,
         }
@@ -74,6 +77,18 @@ impl Witness {
             epochs.map_while(|epoch| lineage.committee_at(epoch))
         });
         later.map(|committee| &**committee).filter(|committee| committee.range.contains(key)).collect()
+    }
+
+    /// The epoch whose members took the request in. The certificate that tells of it may be of any later one.
+    pub fn ordered_in(&self, request: &Request) -> Option<Epoch> {
+        self.ordered.get(&request.request_key()).copied()
+    }
+
+    pub fn note_order(&mut self, block: &Block) {
+        for entry in &block.batch.entries {
+            let first = self.ordered.entry(entry.signed.request.request_key()).or_insert(block.head.epoch);
+            *first = block.head.epoch.min(*first);
+        }
     }
 
     pub fn sent(

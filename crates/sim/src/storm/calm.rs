@@ -15,6 +15,9 @@ const RECOVERY: Duration = Duration::from_secs(15);
 /// Includes a copy of the state and a new voting key.
 const REJOINING: Duration = Duration::from_secs(20);
 
+/// Includes a search for content that fails, and the next.
+const FILLING: Duration = Duration::from_secs(60);
+
 const ROUNDS: u32 = 6;
 
 /// The slowest network needs 300 ms for a save, and a leader may add its slack to that.
@@ -70,6 +73,15 @@ pub fn audit(sim: &mut Sim) -> Verdict {
     }
     reads.extend(files.into_iter().map(|key| Ask::History(key, recency)));
     read_all(sim, reads)
+}
+
+/// What was saved before a handover does not rest on the leavers for long.
+pub fn hand_on(sim: &mut Sim) -> Verdict {
+    let end = sim.now() + FILLING;
+    while sim.check_handed_on().is_err() && sim.now() < end {
+        sim.run_for(ROUND);
+    }
+    sim.check_handed_on()
 }
 
 fn read_all(sim: &mut Sim, reads: Vec<Ask>) -> Verdict {

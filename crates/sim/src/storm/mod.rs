@@ -42,7 +42,9 @@ pub fn storm(seed: u64, detail: Detail) -> Report {
         rage(&mut sim, &mut dice);
         let calm = sim.check().and_then(|()| calm::recover(&mut sim)).and_then(|recovery| {
             report.recovery = recovery;
-            calm::keep_up(&mut sim).and_then(|()| calm::audit(&mut sim))
+            calm::keep_up(&mut sim)
+                .and_then(|()| calm::audit(&mut sim))
+                .and_then(|()| calm::hand_on(&mut sim))
         });
         report.updates = sim.history.calls.iter().filter(|call| call.signed.is_some()).count();
         (report.digest, report.rare) = (sim.digest(), std::mem::take(&mut sim.rare));

@@ -195,6 +195,7 @@ impl Sim {
             Detail::Calls,
             format_args!("s{server} ring {ring}: {height} is final (epoch {epoch}, view {view})"),
         );
+        blocks.iter().for_each(|block| self.witness.note_order(block));
         let heads = blocks.iter().map(|block| &block.head).chain([head]);
         self.violations.extend(self.witness.finalized(server, &snapshot.lineage, heads).err());
     }

@@ -10,7 +10,7 @@ use keel_proof::KeyRange;
 use keel_proof::catalog::{Fact, Project, Record};
 use keel_proof::content::ChunkId;
 use keel_proof::{Answer, Command, Directory, Key, Op, Order, Outcome, ProjectId, Right, RingId, ServerId};
-use keel_proof::{Position, SiteId, Verifier, VersionNumber};
+use keel_proof::{Epoch, Position, SiteId, Verifier, VersionNumber};
 
 use super::agenda::Agenda;
 use super::host::{Host, Reach};
@@ -250,12 +250,24 @@ impl Sim {
         check::history(&self.history)
     }
 
+    /// Whether each ring's present members have what was saved, with no help from those who have left.
+    pub fn check_handed_on(&self) -> Verdict {
+        self.history.calls.iter().try_for_each(|call| self.check_kept_since(call, Epoch(u64::MAX)))
+    }
+
     pub(super) fn check_kept(&self, call: &Call) -> Verdict {
-        let (Some(Told::Outcome(told)), Ask::Save(key, ..)) = (call.told(), &self.history.original(call).ask)
+        let (Some(Told::Outcome(told)), Some(signed)) = (call.told(), &self.history.original(call).signed)
         else {
             return Ok(());
         };
-        let keepers = self.witness.keepers(key, told.certificate.head.epoch);
+        // A user may hear of a block before any server tells its other parts.
+        let ordered = self.witness.ordered_in(signed.request()).unwrap_or(told.certificate.head.epoch);
+        self.check_kept_since(call, ordered)
+    }
+
+    fn check_kept_since(&self, call: &Call, epoch: Epoch) -> Verdict {
+        let Ask::Save(key, ..) = &self.history.original(call).ask else { return Ok(()) };
+        let keepers = self.witness.keepers(key, epoch);
         let disk_of = |server: ServerId| &self.hosts[server.0 as usize].disk;
         check::kept(&check::saved_chunks(&self.history, call), &keepers, disk_of, &self.suspects)
     }
