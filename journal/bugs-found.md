@@ -272,3 +272,11 @@ The storms had missed all of them, since no planned attack sends just these mess
 - **Fix.** The checker starts from the epoch of the block that holds the request. And every storm now ends with a demand
   that it did not make before: within a minute, 2f+1 of the *present* members have every saved file.
 - **Test.** `a_save_that_is_told_of_after_a_handover_rests_on_the_members_that_ordered_it` in `crates/sim/tests/seats.rs`.
+## A ring that prepared for long without committing stopped for good
+
+- **Symptom.** Seed 12234: after the network had healed, leader after leader was deposed, and nobody else voted for its blocks.
+- **Cause.** For 19 s, five of seven members got no prepares. The other two took locks, nothing was certified, and each view built
+  on the last one's lock. Members ignored proposals and votes more than 512 blocks past their highest certificate. Once the lock
+  stood at that limit, height 515, every block that could extend it was ignored, so no certificate could ever raise the limit.
+- **Fix.** The 512 blocks count from the lock when that is higher. A lock takes a quorum, so liars alone cannot move the limit.
+- **Test.** `saves_resume_however_far_the_locks_have_run_past_the_certificates` in `crates/sim/tests/views.rs`.

@@ -68,6 +68,16 @@ fn a_member_that_is_alone_in_a_later_view_is_fetched_back() {
 }
 
 #[test]
+fn saves_resume_however_far_the_locks_have_run_past_the_certificates() {
+    let mut sim = Sim::new(0, Shape::tolerating(1), Detail::Faults);
+    lose(&mut sim, |_, message| matches!(message, ToMember::Vote(vote) if vote.phase == Phase::Commit));
+    sim.run_for(Duration::from_secs(120));
+    sim.reconnect();
+    assert!(timed_save(&mut sim) < Duration::from_secs(5));
+    assert_eq!(sim.check(), Ok(()));
+}
+
+#[test]
 fn timeouts_shrink_as_soon_as_votes_flow() {
     let mut sim = stretched();
     (0..10).for_each(|_| _ = timed_save(&mut sim));

@@ -44,9 +44,11 @@ impl Seat {
         Ok(())
     }
 
-    /// Whether this height could be in flight, going by the highest certificate that we know of.
+    /// Whether this height could be in flight, going by the quorums that we know of. The lock counts too:
+    /// views that prepare and never commit each build on the last, any distance past the certificates.
     pub(super) fn is_within_reach(&self, height: keel_proof::Height) -> bool {
-        height.0 <= self.highest_certified().0.saturating_add(2 * WINDOW)
+        let locked = self.term.locked_at().map(|lock| lock.height).unwrap_or_default();
+        height.0 <= self.highest_certified().max(locked).0.saturating_add(2 * WINDOW)
     }
 
     pub(super) fn receive(&mut self, hash: Hash, parcel: Parcel, origin: Origin) {
