@@ -57,7 +57,7 @@ is stalled do, in 7 seeds of 600.
 
 We first demanded that every honest member vote after a storm, and 1 seed in 125 failed. In those we read, a
 lying leader was keeping its proposals from f members, which Keel tolerates: they fetch the blocks and stay
-current. Under a lying leader the check now asks only that a member is fit to vote. Under an honest one it
+current. Under a lying leader the check now asks that a member is fit to vote, and that its final height rises. Under an honest one it
 still asks for a vote, and that found a real bug ([bugs-found.md](bugs-found.md)).
 
 A listing that omits a file says that its latest version is a delete. We took a delete whose answer was still

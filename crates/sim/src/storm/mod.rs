@@ -43,8 +43,9 @@ pub fn storm(seed: u64, detail: Detail) -> Report {
         let calm = sim.check().and_then(|()| calm::recover(&mut sim)).and_then(|recovery| {
             report.recovery = recovery;
             calm::keep_up(&mut sim)
-                .and_then(|()| calm::audit(&mut sim))
+                // Before the audit, whose reads would make members fetch what they lack.
                 .and_then(|()| calm::hand_on(&mut sim))
+                .and_then(|()| calm::audit(&mut sim))
         });
         report.updates = sim.history.calls.iter().filter(|call| call.signed.is_some()).count();
         (report.digest, report.rare) = (sim.digest(), std::mem::take(&mut sim.rare));
