@@ -280,3 +280,10 @@ The storms had missed all of them, since no planned attack sends just these mess
   stood at that limit, height 515, every block that could extend it was ignored, so no certificate could ever raise the limit.
 - **Fix.** The 512 blocks count from the lock when that is higher. A lock takes a quorum, so liars alone cannot move the limit.
 - **Test.** `saves_resume_however_far_the_locks_have_run_past_the_certificates` in `crates/sim/tests/views.rs`.
+
+## Colluders turned themselves in
+
+**Symptom.** The lab's test in which f+1 members fork a ring failed every time: there was no fork. **Cause.** Members had
+learnt to complain of a leader that evidence convicts. The honest machines inside the attackers heard that evidence too, and
+helped to depose their own leader within 100 ms. **Fix.** An equivocator no longer lets its machine hear evidence. The test
+is unchanged.

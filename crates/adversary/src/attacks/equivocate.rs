@@ -44,6 +44,10 @@ enum Side {
 
 impl Tactic for Equivocate {
     fn incoming(&mut self, scene: &mut Scene, from: Peer, message: Message) -> Option<Message> {
+        // The honest machine inside would convict its own side, and help to depose it.
+        if let Some((_, ToMember::Hearsay(_) | ToMember::Evidence(_))) = between_members(&message) {
+            return None;
+        }
         if let Some((ring, ToMember::Propose { view, parcel })) = between_members(&message)
             && matches!(from, Peer::Server(leader) if scene.colludes(leader))
         {
