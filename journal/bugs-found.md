@@ -287,3 +287,8 @@ The storms had missed all of them, since no planned attack sends just these mess
 learnt to complain of a leader that evidence convicts. The honest machines inside the attackers heard that evidence too, and
 helped to depose their own leader within 100 ms. **Fix.** An equivocator no longer lets its machine hear evidence. The test
 is unchanged.
+
+## Still open: seed 61716
+
+Of seeds 0 to 99,999, this one fails. After its storm, a `replay_old` liar leads and keeps its place, while the others fetch blocks
+over and over, and six saves in a row take more than the 8.5 s allowed. No answer is wrong. The cause is not known.

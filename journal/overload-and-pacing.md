@@ -62,3 +62,16 @@ That variant was two constants, and was not committed.
 - The AVX-512 back end of the curve library: 42 µs a signature against 46. Keeping keys parsed gained as much, with no
   special build.
 - Optimising across crates: no gain that we could see in the one pair of runs that had it.
+
+## Our own defences were the next two faults
+
+- **A slow leader hid behind "overload".** At peak with `slow-leader.toml`, the p99 excess was 2,652 ms and nobody was deposed,
+  though the simulator showed 368. A server counted itself at capacity from 7,000 units of work a second, and the peak is about 6,100
+  with bursts above that. Members then said "busy", and clients waited 2 s before showing a save to them. The threshold is now
+  11,000, and a client waits longer only if the leader says "busy" too. The p99 became 224 ms, and the worst site's 564.
+  The threshold is still a constant that suits this size of cluster. At true capacity, a leader is timed on guaranteed requests only.
+- **The busiest ring starved.** On a machine short of cores, a few saves in a hundred waited 13 to 16 s. Followers said "busy" to
+  the *copies* of late saves, and clients took that as a reason to send the leader less. They now narrow only if the leader agrees,
+  and the leader's window no longer shrinks for the first 100 ms of lateness. The p99 fell to 1.1 to 5.7 s, in shorter runs.
+
+Reno against BBR on `one-ring.toml`, one run each: an excess of 17 and 30 ms at the median and p99, against 35 and 65.

@@ -108,3 +108,15 @@ Three of the simulator's checks had been changed, and were read against what the
 - **`kept`, skipping replaced versions.** That is weaker, and wider than it need be: any request to configure a project,
   even a refused one, exempts all its replaced versions, whatever the limits. No storm configures a project, and no test did
   before this change, so nothing that was checked has ceased to be. Early expiry is left to the tests of retention.
+
+## On separate machines, at last
+
+One run of 70 s on sixteen machines (`967ab21`), with 1,300 updates a second, some of several MB, and four lying secondaries. In
+turn: the power of all eight primaries was cut at once; then of three, one after another; two sites were cut off one way; the sites
+were split four and four; and one primary lost power for good. Both checkers found every promise kept, and all 95,098 saved versions.
+Every update was answered. The longest stall was 6.5 s, for a partition of 5 s. A whole site was lost in a run of `flood.toml`, by
+killing its processes. No machine was destroyed.
+
+The simulator's `kept` check was changed once more, to judge a save by the epoch that ordered it. A second reader found that looser
+for saves that are told of after a handover, and rightly so, and the new `hand_on` check stricter. On their advice it runs before the
+audit. Scripted scenarios get only the looser check.
