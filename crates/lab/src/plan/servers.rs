@@ -70,7 +70,7 @@ impl Plan {
 
 /// A site's address inside its network namespace.
 pub fn netem_address(site: usize) -> String {
-    format!("10.77.{}.{}", site / 250, site % 250 + 1)
+    format!("10.213.{}.{}", site / 250, site % 250 + 1)
 }
 
 pub(super) fn seat(setup: &Setup) -> Result<Vec<Seat>> {
