@@ -18,6 +18,7 @@ mod sealer;
 mod seat;
 mod step;
 mod throughput;
+mod veil;
 
 pub use primary::Primary;
 pub use record::first_record;

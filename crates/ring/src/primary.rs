@@ -240,6 +240,12 @@ impl Primary {
         }
     }
 
+    fn cast_signed_ahead(&mut self, now: Now, out: &mut Vec<Action>) {
+        for (pledge, seal) in self.shared.sealer.unveil() {
+            self.on_sealed(now, pledge, seal, out);
+        }
+    }
+
     fn tick(&mut self, now: Now, out: &mut Vec<Action>) {
         let step = &mut self.shared.step(now, out);
         let sync_due = step.sealer.unsynced_since().map(|since| since + step.context.sync_time * 2);
@@ -308,7 +314,10 @@ impl Machine for Primary {
             Input::Message(..) => {}
             Input::Gone(link) => self.seats.values_mut().for_each(|seat| seat.on_gone(link)),
             Input::Event(event) => self.on_event(now, event, out),
-            Input::Synced(ticket) => self.shared.sealer.synced(ticket),
+            Input::Synced(ticket) => {
+                self.shared.sealer.synced(ticket);
+                self.cast_signed_ahead(now, out);
+            }
             Input::Checkpointed(ticket) => self.checkpoints.stored(&mut self.shared.step(now, out), ticket),
             Input::Signed(signature) => {
                 let Shared { context, sealer, throughput, .. } = &mut self.shared;
@@ -322,6 +331,7 @@ impl Machine for Primary {
                 for (pledge, seal) in sealed {
                     self.on_sealed(now, pledge, seal, out);
                 }
+                self.cast_signed_ahead(now, out);
             }
         }
         self.start_offshoots(now, out);

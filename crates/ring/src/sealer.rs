@@ -2,7 +2,8 @@
 //!
 //! A statement joins a seal only once what it vouches for is synced, because anyone who sees the
 //! signature can guess the other leaves. One signature is made at a time, for all rings together, so a
-//! slow signer costs latency and no throughput.
+//! slow signer costs latency and no throughput. Commit votes mostly need no signature of their own: see
+//! [`crate::veil`].
 //!
 //! Syncs are spaced out, and votes are signed as soon as they are synced. Other statements wait a little,
 //! in the hope of sharing the votes' signature.
@@ -12,8 +13,10 @@ use std::mem;
 use std::time::Duration;
 
 use keel_machine::{Action, Instant, Peer, Ticket};
-use keel_proof::{MerklePath, Seal, SecretKey, Signature, Statement, merkle_paths};
+use keel_proof::{MerklePath, Seal, SecretKey, Signature, Statement};
 use keel_wire::Tag;
+
+use crate::veil::Veiled;
 
 /// Bounds what strangers can queue behind a slow signer. Votes are never turned away.
 const WAITING_STATEMENTS: usize = 16 * 1024;
@@ -41,6 +44,7 @@ pub(crate) struct Sealer {
     unsynced: VecDeque<(Ticket, Pledge)>,
     ready: Vec<Pledge>,
     signing: Option<Vec<(Pledge, MerklePath)>>,
+    veiled: Veiled,
     next_sync: Instant,
     next_seal: Instant,
 }
@@ -56,6 +60,7 @@ impl Sealer {
             unsynced: VecDeque::new(),
             ready: Vec::new(),
             signing: None,
+            veiled: Veiled::default(),
             next_sync: Instant::default(),
             next_seal: Instant::default(),
         }
@@ -81,6 +86,7 @@ impl Sealer {
         self.unsynced.clear();
         self.ready.clear();
         self.signing.iter_mut().for_each(Vec::clear);
+        self.veiled = Veiled::default();
     }
 
     /// Signs this for the members once everything written so far is synced.
@@ -118,7 +124,17 @@ impl Sealer {
 
     pub fn signed(&mut self, signature: Signature) -> Vec<(Pledge, Seal)> {
         let sealed = self.signing.take().expect("a signature comes only when asked for");
+        self.veiled.signed(signature);
         sealed.into_iter().map(|(pledge, path)| (pledge, Seal { path, signature })).collect()
+    }
+
+    /// The synced commits that were signed ahead.
+    pub fn unveil(&mut self) -> Vec<(Pledge, Seal)> {
+        let mut seals = Vec::new();
+        let signed =
+            |pledge: &mut Pledge| self.veiled.unveil(&pledge.statement).map(|it| seals.push(it)).is_some();
+        let pledges: Vec<_> = self.ready.extract_if(.., signed).collect();
+        pledges.into_iter().zip(seals).collect()
     }
 
     pub fn poll(&mut self, now: Instant, spacing: Duration, out: &mut Vec<Action>) {
@@ -128,8 +144,8 @@ impl Sealer {
         }
         if self.seal_due().is_some_and(|due| due <= now) {
             let pledges = mem::take(&mut self.ready);
-            let leaves: Vec<_> = pledges.iter().map(|pledge| pledge.statement.digest()).collect();
-            let (root, paths) = merkle_paths(&leaves);
+            let statements: Vec<_> = pledges.iter().map(|pledge| &pledge.statement).collect();
+            let (root, paths) = self.veiled.cover(&self.key, &statements);
             self.signing = Some(pledges.into_iter().zip(paths).collect());
             self.next_seal = now + spacing * 2;
             out.push(Action::Sign(self.key.clone(), root));

@@ -352,13 +352,13 @@ impl Seat {
     }
 
     /// From our sending a request to our holding its certificate, if the f nearest members are silent.
-    /// Each of the two votes may wait for one sync and one signature, and then needs its own.
+    /// Each of the two votes may wait for a sync and then needs its own, and likewise their one signature.
     pub(super) fn save_time(&self, step: &Step) -> Duration {
         let (context, committee) = (step.context, &self.term.committee);
         let leader = committee.leader(self.term.view()).site;
         let here = committee.member(self.me).map_or(leader, |member| member.site);
         let network = context.directory.save_time(committee, leader, here, committee.members.len());
-        network + (context.sign_time + context.sync_time) * 4
+        network + context.sync_time * 4 + context.sign_time * 2
     }
 
     pub(super) fn delay_to(&self, step: &Step, server: ServerId) -> Duration {

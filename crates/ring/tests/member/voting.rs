@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use keel_proof::Phase::{Commit, Prepare};
-use keel_proof::{MerklePath, View};
+use keel_proof::{MerklePath, Seal, View, encode};
 use keel_wire::ring::{Standing, ToMember, Vote};
 
 use crate::stage::{MOMENT, Stage};
@@ -158,4 +158,34 @@ fn no_signature_covers_a_vote_that_is_not_synced() {
     stage.disk_is_stuck = false;
     stage.run_for(MOMENT);
     assert!(stage.prepared(0, &a));
+}
+
+#[test]
+fn a_commit_is_signed_with_its_prepare_and_shown_only_once_the_lock_is_synced() {
+    let mut stage = Stage::new(3);
+    let [a] = stage.chain(0);
+    stage.propose(0, &a);
+    stage.disk_is_stuck = true;
+    stage.votes(&[0, 1], Prepare, 0, &a);
+    assert!(!stage.committed(0, &a));
+    stage.disk_is_stuck = false;
+    stage.run_for(MOMENT);
+    let [prepare, commit] = [Prepare, Commit].map(|phase| stage.vote(phase, 0, &a).unwrap().seal);
+    assert_eq!(prepare.signature, commit.signature);
+}
+
+/// Or a liar could make a certificate of prepares alone.
+#[test]
+fn the_seal_of_a_commit_cannot_be_made_from_that_of_its_prepare() {
+    let sibling = |member| {
+        let mut stage = Stage::new(member);
+        let [a] = stage.chain(0);
+        stage.propose(0, &a);
+        stage.votes(&[0, 1], Prepare, 0, &a);
+        let Seal { path, .. } = stage.vote(Commit, 0, &a).unwrap().seal;
+        // Its length, and then the side and hash of its first step.
+        (a, encode(&path)[4..][..33].to_vec())
+    };
+    let ((a, ours), (b, theirs)) = (sibling(2), sibling(3));
+    assert!(a == b && ours != theirs, "the commit's sibling is one that others can work out");
 }
