@@ -36,5 +36,5 @@ mod profile;
 pub use crate::core::{Prepared, Recency};
 pub use certified::Certified;
 pub use error::{Account, Class, Error, Trouble, Witness};
-pub use handle::{Client, File, Page, Pick, Staged, User, WHOLE};
+pub use handle::{Client, File, Page, Paging, Pick, Staged, User, WHOLE};
 pub use profile::{HOME_VARIABLE, Profile};

@@ -234,13 +234,13 @@ impl Core {
             Operation::Stock { key, chunk } => Box::new(Stock::new(turn, session, &key, chunk)?),
             Operation::Claim { key, content } => Box::new(Claim::new(turn, session, &key, content, None)?),
             Operation::Fetch { key, need, queued } => {
-                Box::new(Fetch::new(turn, session, &key, need, queued)?)
+                Box::new(Fetch::search(turn, session, &key, need, queued)?)
             }
             Operation::Read { query, span, recency } => {
-                Box::new(Read::new(turn, session, reroute::key_of(&query)?, query, span, recency)?)
+                Box::new(Read::search(turn, session, reroute::key_of(&query)?, query, span, recency)?)
             }
             Operation::Recall { key, request } => {
-                Box::new(Read::new(turn, session, key, Query::Outcome(request), None, Recency::Fresh)?)
+                Box::new(Read::search(turn, session, key, Query::Outcome(request), None, Recency::Fresh)?)
             }
         })
     }

@@ -1,11 +1,10 @@
-//! A read: ask the nearest server, ask the next as well when it is late, and believe only evidence.
+//! A read: what a [`Search`] asks of each server, and the evidence that it takes for an answer.
 //!
 //! The floor, the oldest stamp and the nonce are fixed when the read begins. Servers are told all
 //! three, so an answer that falls short of one is a lie.
 
 use std::time::Duration;
 
-use keel_machine::Instant;
 use keel_proof::content::Slice;
 use keel_proof::limits::OUTCOME_RETENTION;
 use keel_proof::{Answer, Blob, Epoch, Found, Freshness, Hash, Invalid, Key, ProjectId, Query, RequestKey};
@@ -14,8 +13,8 @@ use keel_wire::Message;
 use keel_wire::reply::{Declined, Reply};
 use keel_wire::tree::{self, Span, ToTree};
 
-use super::errand::{Errand, Step, Troubles, Turn};
-use super::search::Search;
+use super::errand::Turn;
+use super::search::{Question, Search};
 use super::{Done, Floor, Reading, Recency, Session};
 use crate::{Account, Certified, Error, Trouble};
 
@@ -31,19 +30,17 @@ pub(crate) struct Read {
     floor: Floor,
     not_before: Time,
     nonce: Option<Hash>,
-    search: Search,
-    troubles: Troubles,
 }
 
 impl Read {
-    pub fn new(
+    pub fn search(
         turn: &mut Turn,
         session: Session,
         key: Key,
         query: Query,
         span: Option<Span>,
         recency: Recency,
-    ) -> Result<Self, Error> {
+    ) -> Result<Search<Self>, Error> {
         let ring = turn.knowledge.ring_of(&key)?;
         // ⚠ The user's floor for this key may be in a ring that we have not heard of.
         let astray = session.saw_offshoot(|it| it.founded() == ring.founded() && !turn.knowledge.knows(it));
@@ -54,50 +51,8 @@ impl Read {
         };
         let floor = session.floor(ring);
         let known = turn.knowledge.committee(ring).epoch;
-        let (search, troubles) = (Search::new(ring, nonce.is_some()), Troubles::default());
-        Ok(Self { session, ring, key, query, span, known, floor, not_before, nonce, search, troubles })
-    }
-
-    fn ask(&self, turn: &mut Turn, server: Option<ServerId>) -> Step {
-        let server = server?;
-        let read = tree::Read {
-            tag: turn.tag,
-            pass: self.session.pass(),
-            ring: self.ring,
-            epoch: turn.knowledge.committee(self.ring).epoch,
-            floor: self.floor.height,
-            not_before: self.not_before,
-            nonce: self.nonce,
-            query: self.query.clone(),
-            span: self.span,
-        };
-        turn.send(server, Message::Tree(ToTree::Read(Box::new(read))));
-        None
-    }
-
-    /// What a reply proves: the read's result, or that it is denied.
-    fn judge(&self, turn: &mut Turn, from: ServerId, reply: Reply) -> Result<Result<Done, Error>, Trouble> {
-        match reply {
-            Reply::Answer { answer, freshness, slice } => {
-                let (found, evidence) = self.verify(turn, from, &self.query, answer, freshness)?.split();
-                let bytes = self.bytes(&found, slice)?;
-                Ok(self.witness(turn, &evidence).and_then(|()| match self.query {
-                    Query::Outcome(request) => recalled(request, &found, evidence),
-                    _ => Ok(Done::Read(evidence.with(Reading { found, bytes }))),
-                }))
-            }
-            Reply::Denied { answer, freshness } => {
-                let project = self.project().ok_or(Invalid::Malformed("an outcome cannot be denied"))?;
-                let right = Query::Right(project, self.session.user());
-                let denial = self.verify(turn, from, &right, answer, freshness)?;
-                if denial.value != Found::Right(None) {
-                    return Err(Invalid::Malformed("it denies a right that its proof shows").into());
-                }
-                Ok(self.witness(turn, &denial).and(Err(Error::Denied)))
-            }
-            Reply::Declined(declined) => Err(turn.declined(self.ring, declined)),
-            _ => Err(Invalid::Malformed("it is no reply to a read").into()),
-        }
+        let read = Self { session, ring, key, query, span, known, floor, not_before, nonce };
+        Ok(Search::new(read, ring, nonce.is_some()))
     }
 
     fn verify(
@@ -168,6 +123,54 @@ impl Read {
     }
 }
 
+impl Question for Read {
+    fn message(&self, turn: &Turn) -> Message {
+        Message::Tree(ToTree::Read(Box::new(tree::Read {
+            tag: turn.tag,
+            pass: self.session.pass(),
+            ring: self.ring,
+            epoch: turn.knowledge.committee(self.ring).epoch,
+            floor: self.floor.height,
+            not_before: self.not_before,
+            nonce: self.nonce,
+            query: self.query.clone(),
+            span: self.span,
+        })))
+    }
+
+    fn judge(&self, turn: &mut Turn, from: ServerId, reply: Reply) -> Result<Result<Done, Error>, Trouble> {
+        match reply {
+            Reply::Answer { answer, freshness, slice } => {
+                let (found, evidence) = self.verify(turn, from, &self.query, answer, freshness)?.split();
+                let bytes = self.bytes(&found, slice)?;
+                Ok(self.witness(turn, &evidence).and_then(|()| match self.query {
+                    Query::Outcome(request) => recalled(request, &found, evidence),
+                    _ => Ok(Done::Read(evidence.with(Reading { found, bytes }))),
+                }))
+            }
+            Reply::Denied { answer, freshness } => {
+                let project = self.project().ok_or(Invalid::Malformed("an outcome cannot be denied"))?;
+                let right = Query::Right(project, self.session.user());
+                let denial = self.verify(turn, from, &right, answer, freshness)?;
+                if denial.value != Found::Right(None) {
+                    return Err(Invalid::Malformed("it denies a right that its proof shows").into());
+                }
+                Ok(self.witness(turn, &denial).and(Err(Error::Denied)))
+            }
+            Reply::Declined(declined) => Err(turn.declined(self.ring, declined)),
+            _ => Err(Invalid::Malformed("it is no reply to a read").into()),
+        }
+    }
+
+    fn unanswered(&self, turn: &Turn, account: Account) -> Error {
+        match (turn.knowledge.check_kept(self.ring, self.floor), &self.query) {
+            (Err(loss), _) => loss,
+            (_, &Query::Outcome(request)) => Error::Unknown { request, account },
+            _ => account.into_failed_read(),
+        }
+    }
+}
+
 /// A missing outcome means "never" only after the request's expiry, and before outcomes are pruned.
 fn recalled(request: RequestKey, found: &Found, evidence: Certified<()>) -> Result<Done, Error> {
     let time = evidence.certificate.head.time;
@@ -175,49 +178,5 @@ fn recalled(request: RequestKey, found: &Found, evidence: Certified<()>) -> Resu
         Found::Outcome(Some(outcome)) => Ok(Done::Updated(evidence.with(*outcome))),
         _ if request.expires < time && time < request.expires + OUTCOME_RETENTION => Err(Error::Expired),
         _ => Err(Error::Unknown { request, account: Account::default() }),
-    }
-}
-
-impl Errand for Read {
-    fn advance(&mut self, turn: &mut Turn) -> Step {
-        let next = self.search.hedge(turn);
-        self.ask(turn, next)
-    }
-
-    fn hear(&mut self, turn: &mut Turn, from: ServerId, reply: Reply) -> Step {
-        match self.judge(turn, from, reply) {
-            Ok(result) => {
-                self.search.found(turn, from);
-                Some(result)
-            }
-            Err(trouble) => {
-                let idle = trouble == Trouble::Declined(Declined::Behind(None));
-                self.troubles.note(turn, from, trouble);
-                let next =
-                    if idle { self.search.not_following(turn, from) } else { self.search.failed(turn, from) };
-                self.ask(turn, next)
-            }
-        }
-    }
-
-    fn lost(&mut self, turn: &mut Turn, server: ServerId) -> Step {
-        let next = self.search.failed(turn, server);
-        self.ask(turn, next)
-    }
-
-    fn wake(&self) -> Instant {
-        self.search.wake()
-    }
-
-    fn give_up(&mut self, turn: &mut Turn) -> Error {
-        if let Err(loss) = turn.knowledge.check_kept(self.ring, self.floor) {
-            return loss;
-        }
-        let tried = self.search.tried(turn);
-        let account = self.troubles.account(turn.knowledge, tried);
-        match self.query {
-            Query::Outcome(request) => Error::Unknown { request, account },
-            _ => account.into_failed_read(),
-        }
     }
 }

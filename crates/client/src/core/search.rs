@@ -1,4 +1,4 @@
-//! One errand's walk along a [`Route`](super::route::Route): a server at a time, in rounds.
+//! An errand that puts one [`Question`] to the servers of a [`Route`](super::route::Route): one at a time, in rounds.
 //!
 //! A server that is late stays asked, so the first good answer wins, whoever sends it. Each one
 //! that is late doubles the slack for the next, and [`Hedges`](super::hedges::Hedges) bounds how many reads go on.
@@ -7,8 +7,12 @@ use std::time::Duration;
 
 use keel_machine::Instant;
 use keel_proof::{RingId, ServerId};
+use keel_wire::Message;
+use keel_wire::reply::{Declined, Reply};
 
-use super::errand::Turn;
+use super::Done;
+use super::errand::{Errand, Step, Troubles, Turn};
+use crate::{Account, Error, Trouble};
 
 const FIRST_PAUSE: Duration = Duration::from_millis(50);
 const LONGEST_PAUSE: Duration = Duration::from_secs(1);
@@ -16,7 +20,21 @@ const LONGEST_PAUSE: Duration = Duration::from_secs(1);
 const HOLD: Duration = Duration::from_millis(50);
 const MOST_DOUBLINGS: usize = 3;
 
-pub(crate) struct Search {
+/// What any one server can answer, since the answer proves itself.
+pub(crate) trait Question: Send {
+    fn message(&self, turn: &Turn) -> Message;
+
+    /// The result that a reply proves, or else what is wrong with it.
+    fn judge(&self, turn: &mut Turn, from: ServerId, reply: Reply) -> Result<Result<Done, Error>, Trouble>;
+
+    /// The deadline has passed.
+    fn unanswered(&self, _: &Turn, account: Account) -> Error {
+        account.into_failed_read()
+    }
+}
+
+pub(crate) struct Search<Q> {
+    question: Q,
     ring: RingId,
     fresh: bool,
     round: u32,
@@ -32,34 +50,11 @@ pub(crate) struct Search {
     wake: Instant,
     /// What each server may take beyond what a small read does.
     allowance: Duration,
+    troubles: Troubles,
 }
 
-impl Search {
-    pub fn new(ring: RingId, fresh: bool) -> Self {
-        let (due, wake, allowance) = Default::default();
-        Self {
-            ring,
-            fresh,
-            round: 0,
-            late: Vec::new(),
-            asked: Vec::new(),
-            awaited: None,
-            due,
-            wake,
-            allowance,
-        }
-    }
-
-    pub fn allowing(self, allowance: Duration) -> Self {
-        Self { allowance, ..self }
-    }
-
-    pub fn wake(&self) -> Instant {
-        self.wake
-    }
-
-    /// At the start and at each [`Self::wake`]: names the next server to ask, if it is time to ask one.
-    pub fn hedge(&mut self, turn: &mut Turn) -> Option<ServerId> {
+impl<Q: Question> Errand for Search<Q> {
+    fn advance(&mut self, turn: &mut Turn) -> Step {
         let (now, hedges) = (turn.now.instant, &mut turn.knowledge.hedges);
         match self.asked.last().filter(|_| self.awaited.is_some()) {
             Some(&(server, asked)) if !hedges.grant(now, server, asked, self.due, self.patience()) => {
@@ -69,11 +64,59 @@ impl Search {
             None if self.round == 0 => hedges.earn(),
             _ => {}
         }
-        self.move_on(turn)
+        self.move_on(turn);
+        None
+    }
+
+    fn hear(&mut self, turn: &mut Turn, from: ServerId, reply: Reply) -> Step {
+        let trouble = match self.question.judge(turn, from, reply) {
+            Ok(result) => {
+                self.found(turn, from);
+                return Some(result);
+            }
+            Err(trouble) => trouble,
+        };
+        let idle = trouble == Trouble::Declined(Declined::Behind(None));
+        self.troubles.note(turn, from, trouble);
+        if self.awaited == Some(from) {
+            // One at our own site costs next to nothing to ask, and follows the ring only if it keeps being asked.
+            if idle && turn.knowledge.route(self.ring, self.fresh).0.is_local(from) {
+                self.awaited = None;
+            }
+            self.move_on(turn);
+        }
+        None
+    }
+
+    fn lost(&mut self, turn: &mut Turn, server: ServerId) -> Step {
+        if self.awaited == Some(server) {
+            self.move_on(turn);
+        }
+        None
+    }
+
+    fn wake(&self) -> Instant {
+        self.wake
+    }
+
+    fn give_up(&mut self, turn: &mut Turn) -> Error {
+        let tried = self.tried(turn);
+        self.question.unanswered(turn, self.troubles.account(turn.knowledge, tried))
+    }
+}
+
+impl<Q: Question> Search<Q> {
+    pub fn new(question: Q, ring: RingId, fresh: bool) -> Self {
+        let (round, late, asked, awaited, due, wake, allowance, troubles) = Default::default();
+        Self { question, ring, fresh, round, late, asked, awaited, due, wake, allowance, troubles }
+    }
+
+    pub fn allowing(self, allowance: Duration) -> Self {
+        Self { allowance, ..self }
     }
 
     /// Gives up waiting for the last server alone.
-    fn move_on(&mut self, turn: &mut Turn) -> Option<ServerId> {
+    fn move_on(&mut self, turn: &mut Turn) {
         let now = turn.now.instant;
         let (route, servers) = turn.knowledge.route(self.ring, self.fresh);
         match self.awaited.take() {
@@ -85,31 +128,16 @@ impl Search {
             self.asked.clear();
             self.wake = turn.back_off(FIRST_PAUSE, self.round, LONGEST_PAUSE);
             self.round += 1;
-            return None;
+            return;
         };
         self.asked.push((choice.server, now));
         self.awaited = Some(choice.server);
         self.due = now + choice.network + choice.slack * self.patience() + self.allowance;
         self.wake = self.due;
-        self.awaited
+        turn.send(choice.server, self.question.message(turn));
     }
 
-    /// This server will give no good answer. Names the next to ask, unless another is still awaited.
-    pub fn failed(&mut self, turn: &mut Turn, server: ServerId) -> Option<ServerId> {
-        if self.awaited == Some(server) { self.move_on(turn) } else { None }
-    }
-
-    /// As [`Self::failed`], for a server that does not follow the ring. One at our own site costs next
-    /// to nothing to ask, and begins to follow only if it keeps being asked.
-    pub fn not_following(&mut self, turn: &mut Turn, server: ServerId) -> Option<ServerId> {
-        if self.awaited == Some(server) && turn.knowledge.route(self.ring, self.fresh).0.is_local(server) {
-            self.awaited = None;
-            return self.move_on(turn);
-        }
-        self.failed(turn, server)
-    }
-
-    pub fn found(&self, turn: &mut Turn, server: ServerId) {
+    fn found(&self, turn: &mut Turn, server: ServerId) {
         let Some(asked) = self.asked_at(server) else { return };
         let (now, (route, _)) = (turn.now.instant, turn.knowledge.route(self.ring, self.fresh));
         if route.answered(server, now.since(asked + self.allowance)) {
@@ -118,7 +146,7 @@ impl Search {
     }
 
     /// The servers that were asked, or would have been if they could be reached.
-    pub fn tried(&self, turn: &mut Turn) -> Vec<ServerId> {
+    fn tried(&self, turn: &mut Turn) -> Vec<ServerId> {
         let (route, servers) = turn.knowledge.route(self.ring, self.fresh);
         let tried = |server: &ServerId| {
             self.round > 0 || servers.is_down(*server) || self.asked_at(*server).is_some()

@@ -9,13 +9,12 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use keel_proof::KeyRange;
 use keel_proof::catalog::{self, Fact, Project, Record};
-use keel_proof::limits::PAGE_ITEMS;
 use keel_proof::{Answer, Condition, Epoch, Hash, Invalid, Key, Listed, Outcome, ProjectId, RingId};
 use keel_proof::{SiteId, Succession, Version, VersionNumber};
 
 use super::{Client, Pick, User};
 use crate::driver::lock;
-use crate::{Certified, Error, Recency};
+use crate::{Certified, Error, Paging, Recency};
 
 /// Enough to dial and ask a few servers. Nothing that needs the layout should hang on the catalog.
 const LAYOUT_PATIENCE: Duration = Duration::from_secs(3);
@@ -232,7 +231,7 @@ impl User {
         let prefix = Key::new(ProjectId::CATALOG, prefix);
         let (mut records, mut from) = (Records::default(), Some(String::new()));
         while let Some(start) = from {
-            let page = self.list(&prefix, &start, None, PAGE_ITEMS, recency).await?.value;
+            let page = self.list(&prefix, Paging::starting_at(&start), recency).await?.value;
             records.merge(Records::of(page.items.iter().filter_map(|item| match item {
                 Listed::File { version, .. } => Some(version),
                 Listed::Folder { .. } => None,

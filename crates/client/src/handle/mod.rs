@@ -27,7 +27,7 @@ use crate::driver::Driver;
 pub(crate) use catalog::Records;
 use confirmation::Confirmation;
 pub use content::Staged;
-pub use reads::{File, Page, Pick, WHOLE};
+pub use reads::{File, Page, Paging, Pick, WHOLE};
 
 /// Well within the time after which an idle link closes.
 const REWARM: Duration = Duration::from_secs(15);

@@ -4,6 +4,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
+use keel_proof::limits::PAGE_ITEMS;
 use keel_proof::{Found, Key, Listed, ProjectId, Query, Right, Version, VersionNumber};
 use keel_wire::tree::Span;
 
@@ -31,12 +32,31 @@ pub struct File {
     pub bytes: Bytes,
 }
 
+/// Which page of a listing to read.
+#[derive(Clone, Copy, Debug)]
+pub struct Paging<'a> {
+    /// The lowest path that it may hold.
+    pub from: &'a str,
+    /// Files that share their path up to the next of these appear as one folder.
+    pub delimiter: Option<&'a str>,
+    /// Whether to list files whose latest version is a delete, too.
+    pub deleted: bool,
+    pub limit: u32,
+}
+
 /// A page may be short, or empty, and not the last.
 #[derive(Clone, Debug)]
 pub struct Page {
     pub items: Vec<Listed>,
     /// The `from` of the following page.
     pub next: Option<String>,
+}
+
+impl<'a> Paging<'a> {
+    /// As many live files as a page can hold, with no folders.
+    pub fn starting_at(from: &'a str) -> Self {
+        Self { from, delimiter: None, deleted: false, limit: PAGE_ITEMS }
+    }
 }
 
 impl Pick {
@@ -105,46 +125,18 @@ impl User {
         Ok(evidence.with(versions))
     }
 
-    /// The live files whose path starts with `prefix.path`, from the path `from` on. With a delimiter,
-    /// those that share the next part of their path appear as one folder.
+    /// One page of the files whose path starts with `prefix.path`.
     pub async fn list(
         &self,
         prefix: &Key,
-        from: &str,
-        delimiter: Option<&str>,
-        limit: u32,
+        paging: Paging<'_>,
         recency: Recency,
     ) -> Result<Certified<Page>, Error> {
+        let Paging { from, delimiter, deleted, limit } = paging;
         let (from, delimiter) = (from.to_owned(), delimiter.map(str::to_owned));
-        self.page(
-            prefix,
-            Query::List { prefix: prefix.clone(), from, delimiter, deleted: false, limit },
-            recency,
-        )
-        .await
-    }
-
-    /// As [`Self::list`], and also the files whose latest version is a delete.
-    pub async fn list_with_deleted(
-        &self,
-        prefix: &Key,
-        from: &str,
-        delimiter: Option<&str>,
-        limit: u32,
-        recency: Recency,
-    ) -> Result<Certified<Page>, Error> {
-        let (from, delimiter) = (from.to_owned(), delimiter.map(str::to_owned));
-        self.page(
-            prefix,
-            Query::List { prefix: prefix.clone(), from, delimiter, deleted: true, limit },
-            recency,
-        )
-        .await
-    }
-
-    async fn page(&self, prefix: &Key, query: Query, recency: Recency) -> Result<Certified<Page>, Error> {
-        let (reading, evidence) =
-            self.ask(&query.key().unwrap_or_else(|| prefix.clone()), query, None, recency).await?;
+        let query = Query::List { prefix: prefix.clone(), from, delimiter, deleted, limit };
+        let key = query.key().unwrap_or_else(|| prefix.clone());
+        let (reading, evidence) = self.ask(&key, query, None, recency).await?;
         let Found::Page { items, next } = reading.found else { unreachable!("a page was looked up") };
         Ok(evidence.with(Page { items, next }))
     }

@@ -6,7 +6,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use keel_client::{Error, File, Pick, Prepared, Recency, User, WHOLE};
+use keel_client::{Error, File, Paging, Pick, Prepared, Recency, User, WHOLE};
 use keel_proof::{Condition, Hash, Key, Listed, VersionNumber};
 
 use super::content::Recipe;
@@ -171,7 +171,8 @@ impl Line<'_> {
     /// One page, from this file's name on. The checker judges it against the updates.
     pub async fn list(&mut self) {
         let everything = Key::new(self.key.project, "");
-        let answer = self.user().list(&everything, &self.key.path, None, PAGE_NAMES, self.plain()).await;
+        let paging = Paging { limit: PAGE_NAMES, ..Paging::starting_at(&self.key.path) };
+        let answer = self.user().list(&everything, paging, self.plain()).await;
         let Some(page) = self.or_note(answer).map(|answer| answer.value) else { return };
         let entry = |item| match item {
             Listed::File { path, version } => (path.into(), version.number.0),

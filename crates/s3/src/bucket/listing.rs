@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use keel_client::{Page, Recency};
+use keel_client::{Page, Paging, Recency};
 use keel_proof::{Key, Listed};
 
 use super::Bucket;
@@ -44,12 +44,9 @@ impl<'a> Listing<'a> {
         while self.page.is_empty() {
             let Some(from) = self.from.take() else { return Ok(None) };
             // One more, since the first may be `after` itself.
-            let (user, recency, limit) = (self.bucket.user, self.recency, self.wanted.saturating_add(1));
-            let page = if self.deleted {
-                user.list_with_deleted(&self.prefix, &from, self.delimiter, limit, recency).await?
-            } else {
-                user.list(&self.prefix, &from, self.delimiter, limit, recency).await?
-            };
+            let limit = self.wanted.saturating_add(1);
+            let paging = Paging { from: &from, delimiter: self.delimiter, deleted: self.deleted, limit };
+            let page = self.bucket.user.list(&self.prefix, paging, self.recency).await?;
             self.recency = page.next_recency(&self.prefix, self.bucket.recency);
             let Page { items, next } = page.value;
             let is_above =

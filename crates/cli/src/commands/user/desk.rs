@@ -6,9 +6,8 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use keel_client::{Certified, Error, Page, Pick, Profile, Recency, User};
+use keel_client::{Certified, Error, Page, Paging, Pick, Profile, Recency, User};
 use keel_proof::content::Content;
-use keel_proof::limits::PAGE_ITEMS;
 use keel_proof::{Directory, Key, Listed, Metadata, ProjectId, SiteId, Time, Version, VersionNumber};
 
 use super::address::Address;
@@ -128,7 +127,8 @@ impl Desk {
         let key = self.key(prefix).await?;
         let (mut count, mut from, mut recency) = (0, Some(String::new()), self.recency);
         while let Some(start) = from {
-            let page = self.user.list(&key, &start, delimiter, PAGE_ITEMS, recency).await;
+            let page =
+                self.user.list(&key, Paging { delimiter, ..Paging::starting_at(&start) }, recency).await;
             let page = page.with_context(|| prefix.to_string())?;
             recency = page.next_recency(&key, self.recency);
             let Page { items, next } = page.value;

@@ -1,8 +1,7 @@
 //! `keel restore`
 
 use anyhow::{Context, Result};
-use keel_client::{Page, Recency};
-use keel_proof::limits::PAGE_ITEMS;
+use keel_client::{Page, Paging, Recency};
 use keel_proof::{Condition, Listed, Version, VersionNumber};
 
 use super::address::Address;
@@ -59,8 +58,8 @@ async fn deleted_in(desk: &Desk, folder: &Address) -> Result<Vec<Revival>> {
     let prefix = desk.key(&folder.join("")).await?;
     let (mut revivals, mut from) = (Vec::new(), Some(String::new()));
     while let Some(start) = from {
-        let Page { items, next } =
-            desk.user.list_with_deleted(&prefix, &start, None, PAGE_ITEMS, desk.recency).await?.value;
+        let paging = Paging { deleted: true, ..Paging::starting_at(&start) };
+        let Page { items, next } = desk.user.list(&prefix, paging, desk.recency).await?.value;
         let deleted = items.into_iter().filter_map(|item| match item {
             Listed::File { path, version: Version { number, content: None, .. } } => Some((path, number)),
             _ => None,

@@ -1,6 +1,6 @@
 //! Who may not read is told nothing by any server, and one project is no way into another.
 
-use keel_client::{Recency, User, WHOLE};
+use keel_client::{Paging, Recency, User, WHOLE};
 use keel_net::random_key;
 use keel_proof::catalog::{self, Project, Record};
 use keel_proof::content::{Content, split};
@@ -103,7 +103,7 @@ async fn a_project_of_the_same_ring_gives_no_names_and_no_chunks_of_another() {
 
     let (user, own) = (owner.client().user(neighbour).with_patience(PATIENCE), Key::new(next_door, "own"));
     let saved = user.save(&own, "x".into(), Condition::Always).await.unwrap();
-    let listed = user.list(&Key::new(next_door, ""), "", None, 9, Recency::Fresh).await.unwrap();
+    let listed = user.list(&Key::new(next_door, ""), Paging::starting_at(""), Recency::Fresh).await.unwrap();
     assert!(!shows_the_secret(&encode(&(saved.proof, listed.proof))));
 
     // Knowing the hashes, the neighbour asks through either project, and claims them for a file of their own.

@@ -2,15 +2,14 @@
 
 use std::time::Duration;
 
-use keel_machine::Instant;
 use keel_proof::content::{ChunkId, Need, Slice};
 use keel_proof::{Blob, Hash, Invalid, Key, ProjectId, RingId, ServerId};
 use keel_wire::Message;
 use keel_wire::reply::{Declined, Reply};
 use keel_wire::tree::{Span, ToTree};
 
-use crate::core::errand::{Errand, Step, Troubles, Turn};
-use crate::core::search::Search;
+use crate::core::errand::Turn;
+use crate::core::search::{Question, Search};
 use crate::core::{Done, Session};
 use crate::{Error, Trouble};
 
@@ -25,26 +24,20 @@ pub(crate) struct Fetch {
     ring: RingId,
     project: ProjectId,
     need: Need,
-    search: Search,
-    troubles: Troubles,
 }
 
 impl Fetch {
-    pub fn new(turn: &mut Turn, session: Session, key: &Key, need: Need, queued: u64) -> Result<Self, Error> {
+    pub fn search(
+        turn: &Turn,
+        session: Session,
+        key: &Key,
+        need: Need,
+        queued: u64,
+    ) -> Result<Search<Self>, Error> {
         let ring = turn.knowledge.ring_of(key)?;
         let allowance = DIAL_TIME + Duration::from_nanos(queued.saturating_mul(BYTE_NANOS));
-        let search = Search::new(ring, false).allowing(allowance.min(LONGEST_ALLOWANCE));
-        Ok(Self { session, ring, project: key.project, need, search, troubles: Troubles::default() })
-    }
-
-    fn ask(&self, turn: &mut Turn, server: Option<ServerId>) -> Step {
-        let (hash, span) = match &self.need {
-            Need::Index(hash) => (*hash, Span { start: 0, end: u64::MAX }),
-            Need::Data(piece) => (piece.hash, Span { start: piece.range.start, end: piece.range.end }),
-        };
-        let (tag, pass, chunk) = (turn.tag, self.session.pass(), ChunkId { project: self.project, hash });
-        turn.send(server?, Message::Tree(ToTree::ReadChunk { tag, pass, ring: self.ring, chunk, span }));
-        None
+        let fetch = Self { session, ring, project: key.project, need };
+        Ok(Search::new(fetch, ring, false).allowing(allowance.min(LONGEST_ALLOWANCE)))
     }
 
     fn verify(&self, slice: Slice) -> Result<Blob, Invalid> {
@@ -56,41 +49,23 @@ impl Fetch {
     }
 }
 
-impl Errand for Fetch {
-    fn advance(&mut self, turn: &mut Turn) -> Step {
-        let next = self.search.hedge(turn);
-        self.ask(turn, next)
-    }
-
-    fn hear(&mut self, turn: &mut Turn, from: ServerId, reply: Reply) -> Step {
-        let trouble = match reply {
-            Reply::Slice(slice) => match self.verify(slice) {
-                Ok(bytes) => {
-                    self.search.found(turn, from);
-                    return Some(Ok(Done::Fetched(bytes)));
-                }
-                Err(why) => why.into(),
-            },
-            Reply::Declined(declined) => turn.declined(self.ring, declined),
-            // The right was proved when the version was read. This server may not have heard of it.
-            Reply::Denied { .. } => Trouble::Declined(Declined::NoContent),
-            _ => Invalid::Malformed("it is no reply to a read").into(),
+impl Question for Fetch {
+    fn message(&self, turn: &Turn) -> Message {
+        let (hash, span) = match &self.need {
+            Need::Index(hash) => (*hash, Span { start: 0, end: u64::MAX }),
+            Need::Data(piece) => (piece.hash, Span { start: piece.range.start, end: piece.range.end }),
         };
-        self.troubles.note(turn, from, trouble);
-        self.lost(turn, from)
+        let (tag, pass, chunk) = (turn.tag, self.session.pass(), ChunkId { project: self.project, hash });
+        Message::Tree(ToTree::ReadChunk { tag, pass, ring: self.ring, chunk, span })
     }
 
-    fn lost(&mut self, turn: &mut Turn, server: ServerId) -> Step {
-        let next = self.search.failed(turn, server);
-        self.ask(turn, next)
-    }
-
-    fn wake(&self) -> Instant {
-        self.search.wake()
-    }
-
-    fn give_up(&mut self, turn: &mut Turn) -> Error {
-        let tried = self.search.tried(turn);
-        self.troubles.account(turn.knowledge, tried).into_failed_read()
+    fn judge(&self, turn: &mut Turn, _: ServerId, reply: Reply) -> Result<Result<Done, Error>, Trouble> {
+        match reply {
+            Reply::Slice(slice) => Ok(Ok(Done::Fetched(self.verify(slice)?))),
+            Reply::Declined(declined) => Err(turn.declined(self.ring, declined)),
+            // The right was proved when the version was read. This server may not have heard of it.
+            Reply::Denied { .. } => Err(Trouble::Declined(Declined::NoContent)),
+            _ => Err(Invalid::Malformed("it is no reply to a read").into()),
+        }
     }
 }
