@@ -47,25 +47,47 @@ enum Measure {
         #[arg(long, requires = "seed", default_value = "faults")]
         trace: Detail,
     },
+    /// Hold reads to their bars while secondaries, or the members that feed them, fail.
+    Caches {
+        /// Only the rows whose name contains one of these.
+        rows: Vec<String>,
+        #[arg(long, default_value_t = 3)]
+        seeds: u64,
+    },
     /// Print the figures by which agreement engines are compared.
     Comparison,
 }
 
 impl Measure {
     fn run(self, threads: usize) -> bool {
-        let Self::Trials { rows: wanted, seeds, saves_per_s, seed, trace } = self else {
-            print!("{}", trial::comparison());
-            return true;
-        };
-        let mut rows = trial::rows();
-        rows.retain(|row| wanted.is_empty() || wanted.iter().any(|name| row.name.contains(name)));
-        let Some(seed) = seed else { return trial::table(&rows, saves_per_s.get(), 0..seeds, threads) };
-        rows.iter().all(|row| {
-            let figures = row.trial(saves_per_s.get(), seed).run(trace);
-            println!("{}: {figures:.1?}", row.name);
-            (row.bar)(&figures)
-        })
+        match self {
+            Self::Trials { rows: wanted, seeds, saves_per_s, seed, trace } => {
+                let mut rows = trial::rows();
+                rows.retain(|row| is_among(row.name, &wanted));
+                let Some(seed) = seed else {
+                    return trial::table(&rows, saves_per_s.get(), 0..seeds, threads);
+                };
+                rows.iter().all(|row| {
+                    let figures = row.trial(saves_per_s.get(), seed).run(trace);
+                    println!("{}: {figures:.1?}", row.name);
+                    (row.bar)(&figures)
+                })
+            }
+            Self::Caches { rows: wanted, seeds } => {
+                let mut trials = trial::CacheTrial::all();
+                trials.retain(|trial| is_among(&trial.to_string(), &wanted));
+                trial::cache_table(&trials, 0..seeds, threads)
+            }
+            Self::Comparison => {
+                print!("{}", trial::comparison());
+                true
+            }
+        }
     }
+}
+
+fn is_among(row: &str, wanted: &[String]) -> bool {
+    wanted.is_empty() || wanted.iter().any(|name| row.contains(name))
 }
 
 fn main() -> ExitCode {

@@ -18,6 +18,8 @@ pub const DAWN: Time = Time(1_800_000_000_000_000);
 pub struct Shape {
     /// f. There are 3f+1 sites.
     pub faults: usize,
+    /// Further sites, which have a user and no member.
+    pub memberless: usize,
     /// One ring for each, besides the catalog.
     pub projects: usize,
     /// The site of each secondary. They are numbered after the primaries.
@@ -38,6 +40,7 @@ impl Shape {
     pub fn tolerating(faults: usize) -> Self {
         Self {
             faults,
+            memberless: 0,
             projects: 1,
             secondaries: vec![SiteId(0); 2],
             spares: Vec::new(),
@@ -60,6 +63,10 @@ impl Shape {
         3 * self.faults + 1
     }
 
+    pub fn all_sites(&self) -> usize {
+        self.sites() + self.memberless
+    }
+
     pub fn primaries(&self) -> Vec<ServerId> {
         (0..self.sites() as u32)
             .map(ServerId)
@@ -80,7 +87,7 @@ impl Shape {
     }
 
     pub(crate) fn found(&self, dice: &mut Dice) -> Founding {
-        let sites = self.sites() as u16;
+        let sites = self.all_sites() as u16;
         let mut round_trip = |a: u16, b: u16| match &self.round_trips_ms {
             Some(table) => table[usize::from(a)][usize::from(b)],
             None => dice.within(30..151) as u16,

@@ -8,7 +8,7 @@ use super::RING;
 use crate::{Call, Sim};
 
 /// The time that the ring and the clients have to adapt to a fault.
-const ONSET: Duration = Duration::from_secs(3);
+pub(super) const ONSET: Duration = Duration::from_secs(3);
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Figures {
@@ -45,7 +45,7 @@ fn ended(call: &Call) -> Duration {
     ended.at
 }
 
-fn wait(call: &Call) -> Duration {
+pub(super) fn wait(call: &Call) -> Duration {
     ended(call) - call.began.at
 }
 
@@ -56,7 +56,7 @@ fn path(sim: &Sim, call: &Call) -> Duration {
     sim.directory.save_time(committee, committee.members[0].site, site, committee.quorum())
 }
 
-fn p99(figures: impl Iterator<Item = Duration>) -> Duration {
+pub(super) fn p99(figures: impl Iterator<Item = Duration>) -> Duration {
     let mut figures: Vec<_> = figures.collect();
     figures.sort_unstable();
     figures.get(figures.len() * 99 / 100).copied().unwrap_or_default()

@@ -21,6 +21,7 @@ impl Map {
 
 impl Shape {
     /// The seven sites of `lab/tidewater.toml` that are nearest to `home`, in the order in which they lead ring 1.
+    /// The eighth comes next, for a shape that has a site without a member.
     pub fn tidewater(home: &str) -> Self {
         let map: Map =
             toml::from_str(include_str!("../../../../lab/tidewater.toml")).expect("the map parses");
@@ -28,8 +29,7 @@ impl Shape {
         let shape = Self { secondaries: Vec::new(), ..Self::tolerating(2) };
         let mut sites: Vec<_> = map.sites.keys().collect();
         sites.sort_by_key(|site| map.round_trip_ms(home, site));
-        sites.truncate(shape.sites());
-        sites.rotate_right(1);
+        sites[..shape.sites()].rotate_right(1);
         let row = |from: &&String| sites.iter().map(|to| map.round_trip_ms(from, to)).collect();
         Self { round_trips_ms: Some(sites.iter().map(row).collect()), ..shape }
     }

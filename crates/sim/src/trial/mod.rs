@@ -3,6 +3,7 @@
 //! Where a storm asks whether the answers are right, a trial asks what the fault costs. Processors and
 //! bandwidth are free here, so the figures are those of the protocol alone.
 
+mod caches;
 mod comparison;
 mod figures;
 mod flood;
@@ -14,10 +15,11 @@ use std::time::Duration;
 use keel_adversary::Attack;
 use keel_proof::{Condition, RingId, ServerId};
 
+pub use caches::{CacheFigures, CacheTrial, Harm, Victims};
 pub use comparison::comparison;
 pub use figures::Figures;
 pub use flood::Flood;
-pub use table::{Row, rows, table};
+pub use table::{Row, cache_table, rows, table};
 
 use crate::{Ask, Detail, Shape, Sim, Weather};
 

@@ -1,13 +1,14 @@
 //! Each fault with its bar, and the worst that it did at the farthest homes.
 
 use std::fmt::Write;
+use std::ops::Range;
 use std::thread;
 use std::time::Duration;
 
 use keel_adversary::Attack;
 use parking_lot::Mutex;
 
-use super::{Fault, Figures, Flood, Trial};
+use super::{CacheFigures, CacheTrial, Fault, Figures, Flood, Trial};
 use crate::Detail;
 
 const HOMES: [&str; 3] = ["tokyo", "singapore", "miami"];
@@ -93,27 +94,57 @@ impl Row {
 }
 
 /// A line for each row, as it is done. Returns whether every trial met its bar.
-pub fn table(rows: &[Row], saves_per_s: u32, seeds: std::ops::Range<u64>, threads: usize) -> bool {
+pub fn table(rows: &[Row], saves_per_s: u32, seeds: Range<u64>, threads: usize) -> bool {
     println!(
         "| worst of the seeds, in ms | p99 excess | p99 wait | longest wait | stall | leader replaced | missed by |"
     );
     println!("|---|---|---|---|---|---|---|");
     let mut met = true;
     for row in rows {
-        let (seeds, results) = (Mutex::new(seeds.clone()), Mutex::new(Vec::new()));
-        let work = || {
-            for seed in std::iter::from_fn(|| seeds.lock().next()) {
-                let figures = row.trial(saves_per_s, seed).run(Detail::Nothing);
-                results.lock().push((seed, figures));
-            }
-        };
-        thread::scope(|scope| (0..threads).for_each(|_| drop(scope.spawn(work))));
-        let mut results = results.into_inner();
-        results.sort_by_key(|(seed, _)| *seed);
+        let results =
+            each_seed(seeds.clone(), threads, |seed| row.trial(saves_per_s, seed).run(Detail::Nothing));
         met &= results.iter().all(|(_, figures)| (row.bar)(figures));
         println!("{}", line(row, &results));
     }
     met
+}
+
+/// The same for faults of the secondaries.
+pub fn cache_table(trials: &[CacheTrial], seeds: Range<u64>, threads: usize) -> bool {
+    println!(
+        "| worst of the seeds, in ms | p99 with a member | without | % from members | current after | |"
+    );
+    println!("|---|---|---|---|---|---|");
+    let mut met = true;
+    for trial in trials {
+        let results = each_seed(seeds.clone(), threads, |seed| {
+            trial.run(HOMES[seed as usize % HOMES.len()], LENGTH, seed)
+        });
+        let worst = results
+            .into_iter()
+            .map(|(_, figures)| figures)
+            .fold(CacheFigures::default(), CacheFigures::worst);
+        let [with, without, current] =
+            [worst.wait_with_member, worst.wait_without_member, worst.current_after].map(|it| it.as_millis());
+        let verdict = if worst.meet_the_bars() { "" } else { "missed " };
+        println!("| {trial} | {with} | {without} | {} | {current} | {verdict}|", worst.percent_from_members);
+        met &= worst.meet_the_bars();
+    }
+    met
+}
+
+fn each_seed<T: Send>(seeds: Range<u64>, threads: usize, run: impl Fn(u64) -> T + Sync) -> Vec<(u64, T)> {
+    let (seeds, results) = (Mutex::new(seeds), Mutex::new(Vec::new()));
+    let work = || {
+        for seed in std::iter::from_fn(|| seeds.lock().next()) {
+            let figures = run(seed);
+            results.lock().push((seed, figures));
+        }
+    };
+    thread::scope(|scope| (0..threads).for_each(|_| drop(scope.spawn(work))));
+    let mut results = results.into_inner();
+    results.sort_by_key(|(seed, _)| *seed);
+    results
 }
 
 fn line(row: &Row, results: &[(u64, Figures)]) -> String {

@@ -36,10 +36,10 @@ impl Sim {
             hosts.push(Host::new(*twin, hosts[twin.0 as usize].dice.clone(), Reach::Shadow));
         }
         let user = |n: usize| {
-            User::new(n as u32, SiteId((n % shape.sites()) as u16), &directory, &verifier, dice.hash())
+            User::new(n as u32, SiteId((n % shape.all_sites()) as u16), &directory, &verifier, dice.hash())
         };
         let mut sim = Self {
-            users: (0..=shape.sites()).map(user).collect(),
+            users: (0..=shape.all_sites()).map(user).collect(),
             hosts,
             operator: None,
             network: Network::new(dice.fork()),

@@ -1,0 +1,227 @@
+//! What a fault of the secondaries, or of the members that feed them, costs a steady load of plain reads.
+//!
+//! Each of the lab's eight sites has four secondaries and one reader, and the last site has no member.
+//! A fault strikes the same places of the ranking at every site.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::fmt;
+use std::rc::Rc;
+use std::time::Duration;
+
+use keel_adversary::Attack;
+use keel_client::core::Recency;
+use keel_proof::{Condition, Placement, ServerId, SiteId};
+use keel_wire::reply::Reply;
+use keel_wire::tree::ToTree;
+use keel_wire::{Message, Tag};
+
+use super::figures::{ONSET, p99, wait};
+use super::{HOME, JITTER, RING, WARM_UP};
+use crate::{Ask, CallId, Detail, Node, Shape, Sim, Told, Weather};
+
+const SECONDARIES_A_SITE: usize = 4;
+const FILES: usize = 100;
+const TICK: Duration = Duration::from_millis(20);
+/// In each tick there is one save, one survey of the servers, and this many reads.
+const READS_A_TICK: u32 = 16;
+const PLAIN: Recency = Recency::Within(Duration::from_secs(5));
+
+/// The bar for a read's wait, and for the time that a save takes to spread.
+const PROMPT: Duration = Duration::from_millis(200);
+
+#[derive(Clone, Copy, Debug)]
+pub enum Victims {
+    /// So many of each site's secondaries, from the one that is asked first. Two follow the ring.
+    First(usize),
+    /// Two that do not lead, of which one feeds the site that has none.
+    Members,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub enum Harm {
+    Kill,
+    Pause,
+    Wipe,
+    Attack(Attack),
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct CacheTrial {
+    pub victims: Victims,
+    pub harm: Harm,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct CacheFigures {
+    /// These three are of the reads that began after the onset. A wait is the p99 of the worst site.
+    pub wait_with_member: Duration,
+    pub wait_without_member: Duration,
+    pub percent_from_members: usize,
+    /// When a follower that was not struck last trailed the ring by more than a save may take to spread.
+    pub current_after: Duration,
+}
+
+/// How old the head that each server serves was, at its last survey.
+type Ages = Rc<RefCell<BTreeMap<ServerId, Duration>>>;
+
+impl CacheTrial {
+    pub fn all() -> Vec<Self> {
+        let slow = |ms| Harm::Attack(Attack::SlowFeed { delay: Duration::from_millis(ms) });
+        let attacks = [Attack::Silent, Attack::Lie, Attack::ReplayOld, Attack::Censor, Attack::FalseBusy];
+        let harms =
+            [Harm::Kill, Harm::Pause, slow(300), slow(1500)].into_iter().chain(attacks.map(Harm::Attack));
+        let victims = [Victims::First(1), Victims::First(2), Victims::Members];
+        let some = victims.into_iter().flat_map(|victims| harms.clone().map(move |harm| (victims, harm)));
+        let whole = [Harm::Kill, Harm::Wipe, Harm::Attack(Attack::Silent), Harm::Attack(Attack::Lie)];
+        let rows = some.chain(whole.map(|harm| (Victims::First(SECONDARIES_A_SITE), harm)));
+        let healthy = (Victims::First(0), Harm::Kill);
+        [healthy].into_iter().chain(rows).map(|(victims, harm)| Self { victims, harm }).collect()
+    }
+
+    pub fn run(self, home: &str, length: Duration, seed: u64) -> CacheFigures {
+        let mut shape = Shape { memberless: 1, ..Shape::tidewater(home) };
+        shape.secondaries = sites(&shape).flat_map(|site| [site; SECONDARIES_A_SITE]).collect();
+        let mut sim = Sim::new(seed, shape, Detail::Nothing);
+        sim.set_weather(Weather { jitter: JITTER, ..Weather::default() });
+        let ages = listen_to_surveys(&mut sim);
+        while sim.now() < WARM_UP + ONSET {
+            tick(&mut sim);
+        }
+
+        let (began, victims) = (sim.now(), self.victims.among(&sim));
+        self.harm.strike(&mut sim, &victims);
+        let spared = |server: &ServerId| !victims.contains(server) || matches!(self.harm, Harm::Wipe);
+        let watched: Vec<_> = Victims::First(2).among(&sim).into_iter().filter(spared).collect();
+        let mut current_after = Duration::ZERO;
+        while sim.now() < began + length {
+            for server in sim.shape.primaries().iter().chain(&watched) {
+                sim.pester(sim.auditor(), *server, Message::Tree(ToTree::Survey(Tag(0))));
+            }
+            tick(&mut sim);
+            if trailing(&ages.borrow(), &watched) > PROMPT {
+                current_after = sim.now() - began;
+            }
+        }
+        (0..sim.history.calls.len()).for_each(|call| _ = sim.wait(CallId(call)));
+        assert_eq!(sim.check(), Ok(()), "{self}");
+        CacheFigures { current_after, ..CacheFigures::of_reads(&sim, began + ONSET) }
+    }
+}
+
+fn sites(shape: &Shape) -> impl Iterator<Item = SiteId> + use<> {
+    (0..shape.all_sites() as u16).map(SiteId)
+}
+
+fn tick(sim: &mut Sim) {
+    let any_file = |sim: &mut Sim| {
+        let number = sim.dice.below(FILES);
+        sim.file(&format!("file{number}"))
+    };
+    let user = if sim.dice.percent(80) { HOME.0 as usize } else { sim.dice.below(sim.auditor()) };
+    let save = Ask::Save(any_file(sim), sim.dice.bytes(64).into(), Condition::Always);
+    sim.ask(user, save);
+    for _ in 0..READS_A_TICK {
+        let (user, read) = (sim.dice.below(sim.auditor()), Ask::read(any_file(sim), PLAIN));
+        sim.ask(user, read);
+        sim.run_for(TICK / READS_A_TICK);
+    }
+}
+
+fn listen_to_surveys(sim: &mut Sim) -> Ages {
+    let ages = Ages::default();
+    let heard = Rc::clone(&ages);
+    sim.lose(move |from, _, message| {
+        let (Node::Server(server), Message::Reply(_, Reply::Holdings(holdings))) = (from, message) else {
+            return false;
+        };
+        let served = holdings.rings.iter().find(|held| held.ring == RING).and_then(|held| held.served);
+        heard
+            .borrow_mut()
+            .insert(server, served.map_or(Duration::MAX, |(_, stamp)| holdings.clock.since(stamp)));
+        true
+    });
+    ages
+}
+
+/// By how much the last of these servers trails the first of all.
+fn trailing(ages: &BTreeMap<ServerId, Duration>, servers: &[ServerId]) -> Duration {
+    let oldest = servers.iter().filter_map(|server| ages.get(server)).max();
+    oldest.zip(ages.values().min()).map_or(Duration::ZERO, |(oldest, newest)| *oldest - *newest)
+}
+
+impl Victims {
+    fn among(self, sim: &Sim) -> Vec<ServerId> {
+        match self {
+            Self::First(count) => sites(&sim.shape)
+                .flat_map(|site| Placement::of(&sim.directory, site).ranked(RING)[..count].to_vec())
+                .collect(),
+            Self::Members => {
+                let memberless = SiteId(sim.shape.sites() as u16);
+                let mut members = sim.directory.rings[&RING].members[1..].to_vec();
+                members.sort_by_key(|member| sim.directory.delay(memberless, member.site));
+                [members[0].server, members[members.len() - 1].server].into()
+            }
+        }
+    }
+}
+
+impl Harm {
+    fn strike(self, sim: &mut Sim, victims: &[ServerId]) {
+        match self {
+            Self::Kill => victims.iter().for_each(|server| sim.kill(*server)),
+            Self::Pause => victims.iter().for_each(|server| sim.pause(*server)),
+            Self::Wipe => victims.iter().for_each(|server| {
+                sim.wipe(*server);
+                sim.start(*server);
+            }),
+            Self::Attack(attack) => _ = sim.attack(victims, attack),
+        }
+    }
+}
+
+impl CacheFigures {
+    fn of_reads(sim: &Sim, since: Duration) -> Self {
+        let settled = sim.history.calls.iter().filter(|call| call.began.at >= since);
+        let reads = settled.filter(|call| call.ask.recency().is_some());
+        let wait_at = |site| p99(reads.clone().filter(|call| call.user == site).map(wait));
+        let members = sim.shape.primaries();
+        let from_members = reads.clone().filter(
+            |call| matches!(call.told(), Some(Told::Found(found, _)) if members.contains(&found.server)),
+        );
+        Self {
+            wait_with_member: (0..sim.shape.sites()).map(wait_at).max().unwrap_or_default(),
+            wait_without_member: wait_at(sim.shape.sites()),
+            percent_from_members: 100 * from_members.count() / reads.count(),
+            current_after: Duration::ZERO,
+        }
+    }
+
+    pub fn worst(self, other: Self) -> Self {
+        Self {
+            wait_with_member: self.wait_with_member.max(other.wait_with_member),
+            wait_without_member: self.wait_without_member.max(other.wait_without_member),
+            percent_from_members: self.percent_from_members.max(other.percent_from_members),
+            current_after: self.current_after.max(other.current_after),
+        }
+    }
+
+    pub fn meet_the_bars(&self) -> bool {
+        self.wait_with_member.max(self.wait_without_member) <= PROMPT && self.current_after <= ONSET
+    }
+}
+
+impl fmt::Display for CacheTrial {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        match self.victims {
+            Victims::First(0) => return write!(f, "no fault"),
+            Victims::First(count) => write!(f, "{count} of {SECONDARIES_A_SITE}: "),
+            Victims::Members => write!(f, "2 members: "),
+        }?;
+        match self.harm {
+            Harm::Attack(Attack::SlowFeed { delay }) => write!(f, "SlowFeed {delay:?}"),
+            Harm::Attack(attack) => write!(f, "{attack:?}"),
+            harm => write!(f, "{harm:?}"),
+        }
+    }
+}
