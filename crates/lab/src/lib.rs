@@ -11,6 +11,7 @@ pub mod formats;
 pub mod report;
 
 mod clock;
+mod cores;
 mod folder;
 mod load;
 mod plan;

@@ -22,6 +22,7 @@ use super::disk;
 use super::news::{Briefing, News};
 use super::tally::Tally;
 use crate::clock::Clock;
+use crate::cores::Lodger;
 use crate::folder::RunFolder;
 use crate::formats::workload::FaultKind;
 use crate::plan::{Binding, Plan, Seat};
@@ -44,6 +45,7 @@ struct Running {
     child: Child,
     stdin: ChildStdin,
     listener: JoinHandle<()>,
+    _lodger: Option<Lodger>,
 }
 
 impl Process {
@@ -93,7 +95,8 @@ impl Process {
         let (listening, heard) = oneshot::channel();
         let listener =
             tokio::spawn(listen(self.seat, self.log.clone(), stdout, self.tally.clone(), listening));
-        self.running = Some(Running { child, stdin, listener });
+        let _lodger = child.id().map(|id| Lodger::process(self.seat.site, id));
+        self.running = Some(Running { child, stdin, listener, _lodger });
         self.say(&self.briefing()).await;
         Ok(heard)
     }

@@ -15,7 +15,7 @@ use crate::formats::hosts;
 use crate::formats::run_info::RunInfo;
 use crate::load::{Load, audit, preload, roll_call, saved};
 use crate::plan::{Plan, Setup, Sharing, Wan};
-use crate::{check, report, wan};
+use crate::{check, cores, report, wan};
 
 /// Between fixing the start and the first operation.
 const LEAD_US: i64 = SECOND / 2;
@@ -43,6 +43,9 @@ pub struct Args {
     /// Remove the servers' folders at the end. The run then cannot be audited again.
     #[arg(long)]
     remove_data: bool,
+    /// Leave it to the kernel which cores each site runs on, even when the machine is busy.
+    #[arg(long)]
+    any_core: bool,
     /// A line for each machine: name, address, site and role (primary, secondary, users or all).
     #[arg(long, value_name = "FILE", requires_all = ["me", "start_at"], help_heading = "Several machines")]
     hosts: Option<PathBuf>,
@@ -77,6 +80,9 @@ pub fn command(args: &Args) -> Result<()> {
         Entrance::OldFolders => RunFolder::open(&args.out, &plan.setup)?,
         Entrance::First | Entrance::EmptyFolders => RunFolder::create(&args.out, &plan.setup)?,
     };
+    if !args.any_core {
+        cores::share_out(plan.setup.topology.sites.len())?;
+    }
     let outcome = until_signal(conduct(plan, &folder, entrance, Duration::from_secs(args.linger_s)));
     if args.remove_data {
         folder.remove_servers()?;

@@ -11,6 +11,7 @@ pub use builtin::{Builtin, Reach};
 pub use echo::echoes;
 pub use netem::{Namespaces, enter};
 
+use crate::cores::Lodger;
 use crate::plan::{Plan, Wan};
 
 /// The network namespace of a site, if the run has any.
@@ -27,6 +28,7 @@ where
 {
     let (namespace, (done, outcome)) = (namespace(plan, site), oneshot::channel());
     let run = move || {
+        let _lodger = Lodger::this_thread(site);
         namespace.as_deref().map_or(Ok(()), enter)?;
         tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async { work().await })
     };

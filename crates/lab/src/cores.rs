@@ -1,0 +1,167 @@
+//! A busy machine's cores, shared out between its sites.
+//!
+//! Real sites have machines of their own. Here hundreds of threads that wake each other share one kernel,
+//! which may queue them on a few cores for 100 ms while others idle. So while the machine is busy, each site
+//! is held to a run of cores, in proportion to what it has lately used. While it is not, nobody is held.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::time::Duration;
+use std::{fs, thread};
+
+use parking_lot::Mutex;
+use rustix::process::Pid;
+use rustix::thread::{CpuSet, gettid, sched_getaffinity, sched_setaffinity};
+
+const PERIOD: Duration = Duration::from_millis(500);
+
+/// The share of all cores in use from which the machine is busy.
+const BUSY: f64 = 0.4;
+
+/// A site's run of cores is left alone until its fair share has moved by this many.
+const DRIFT: f64 = 0.6;
+
+static TENANTS: Mutex<BTreeMap<Tenant, Tenancy>> = Mutex::new(BTreeMap::new());
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Tenant {
+    Process(i32),
+    Thread(i32),
+}
+
+struct Tenancy {
+    site: usize,
+    cpu_ticks: u64,
+    /// `None` until it is first held.
+    cores: Option<Range<usize>>,
+}
+
+/// Counts a process or a thread to its site, until this is dropped.
+pub struct Lodger(Tenant);
+
+impl Lodger {
+    pub fn process(site: usize, id: u32) -> Self {
+        Self::new(site, Tenant::Process(id.cast_signed()))
+    }
+
+    pub fn this_thread(site: usize) -> Self {
+        Self::new(site, Tenant::Thread(gettid().as_raw_pid()))
+    }
+
+    fn new(site: usize, tenant: Tenant) -> Self {
+        TENANTS.lock().insert(tenant, Tenancy { site, cpu_ticks: 0, cores: None });
+        Self(tenant)
+    }
+}
+
+impl Drop for Lodger {
+    fn drop(&mut self) {
+        TENANTS.lock().remove(&self.0);
+    }
+}
+
+/// Shares out the cores that this process may use, from now on.
+pub fn share_out(sites: usize) -> std::io::Result<()> {
+    let allowed = sched_getaffinity(None)?;
+    let cores: Vec<usize> = (0..CpuSet::MAX_CPU).filter(|core| allowed.is_set(*core)).collect();
+    let ticks_a_core = rustix::param::clock_ticks_per_second() as f64 * PERIOD.as_secs_f64();
+    let mut shares = Shares::new(sites, cores.len());
+    let keep_sharing = move || {
+        loop {
+            thread::sleep(PERIOD);
+            let mut tenants = TENANTS.lock();
+            let mut used = vec![0.0; sites];
+            for (tenant, tenancy) in tenants.iter_mut() {
+                let ticks = tenant.cpu_ticks().unwrap_or(tenancy.cpu_ticks);
+                used[tenancy.site] += ticks.saturating_sub(tenancy.cpu_ticks) as f64 / ticks_a_core;
+                tenancy.cpu_ticks = ticks;
+            }
+            shares.observe(&used);
+            for (tenant, tenancy) in tenants.iter_mut() {
+                let run = shares.run_of(tenancy.site);
+                if tenancy.cores.replace(run.clone()) != Some(run.clone()) {
+                    tenant.hold_to(&cores[run]);
+                }
+            }
+        }
+    };
+    thread::Builder::new().name("cores".into()).spawn(keep_sharing).map(drop)
+}
+
+impl Tenant {
+    fn cpu_ticks(self) -> Option<u64> {
+        let stat = fs::read_to_string(match self {
+            Self::Process(id) => format!("/proc/{id}/stat"),
+            Self::Thread(id) => format!("/proc/self/task/{id}/stat"),
+        });
+        // In user mode and in the kernel: the 12th and 13th fields after the name.
+        stat.ok()?.rsplit(") ").next()?.split(' ').skip(11).take(2).map(|it| it.parse::<u64>().ok()).sum()
+    }
+
+    /// A thread that has ended meanwhile is no loss.
+    fn hold_to(self, cores: &[usize]) {
+        let mut set = CpuSet::new();
+        cores.iter().for_each(|core| set.set(*core));
+        let threads: Vec<i32> = match self {
+            Self::Thread(id) => vec![id],
+            Self::Process(id) => {
+                let tasks = fs::read_dir(format!("/proc/{id}/task")).into_iter().flatten().flatten();
+                tasks.filter_map(|task| task.file_name().to_str()?.parse().ok()).collect()
+            }
+        };
+        for thread in threads.into_iter().filter_map(Pid::from_raw) {
+            sched_setaffinity(Some(thread), &set).ok();
+        }
+    }
+}
+
+struct Shares {
+    cores: usize,
+    /// The cores that each site has lately used.
+    used: Vec<f64>,
+    /// Where each site's share begins, and where the last ends. Empty while the machine is not busy.
+    borders: Vec<f64>,
+}
+
+impl Shares {
+    fn new(sites: usize, cores: usize) -> Self {
+        Self { cores, used: vec![0.0; sites], borders: Vec::new() }
+    }
+
+    fn observe(&mut self, used: &[f64]) {
+        self.used.iter_mut().zip(used).for_each(|(lately, now)| *lately = (*lately + now) / 2.0);
+        let (total, cores) = (self.used.iter().sum::<f64>(), self.cores as f64);
+        if total < BUSY * cores {
+            return self.borders.clear();
+        }
+        let before = |site: usize| self.used[..site].iter().sum::<f64>() * cores / total;
+        let fair: Vec<f64> = (0..=self.used.len()).map(before).collect();
+        if self.borders.is_empty() || fair.iter().zip(&self.borders).any(|(a, b)| (a - b).abs() > DRIFT) {
+            self.borders = fair;
+        }
+    }
+
+    /// Neighbours share the core on their border, and an idle site has one to wake up on.
+    fn run_of(&self, site: usize) -> Range<usize> {
+        let Some(&[from, to]) = self.borders.get(site..=site + 1) else { return 0..self.cores };
+        let start = (from as usize).min(self.cores - 1);
+        start..(to.ceil() as usize).clamp(start + 1, self.cores)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn runs(used: [f64; 3]) -> [Range<usize>; 3] {
+        let mut shares = Shares::new(3, 12);
+        (0..10).for_each(|_| shares.observe(&used));
+        [0, 1, 2].map(|site| shares.run_of(site))
+    }
+
+    #[test]
+    fn a_busy_machine_is_shared_by_use_and_an_idle_one_not_at_all() {
+        assert_eq!(runs([5.0, 3.0, 0.0]), [0..8, 7..12, 11..12]);
+        assert_eq!(runs([1.0, 2.0, 0.0]), [0..12, 0..12, 0..12]);
+    }
+}
