@@ -23,7 +23,7 @@ async fn main() -> Result<(), Box<dyn std::error::Error>> {
     let numbers: Vec<u64> = std::env::args().skip(1).map(|word| word.parse()).collect::<Result<_, _>>()?;
     let [files, kib, rate, minutes] = numbers[..] else { return Err("give four numbers".into()) };
     let user = &Profile::open(Profile::usual_place()?)?.connect()?;
-    let project = user.create_project("churn", user.client().site(), 1).await?.id;
+    let project = user.create_project(&format!("churn-{kib}"), user.client().site(), 1).await?.id;
     user.configure(project, Settings { keep_seconds: Some(KEEP_SECONDS), ..Settings::default() })
         .await?
         .saved()?;

@@ -291,7 +291,7 @@ impl Pass {
             .filter(|(chunk, kept)| yard.seats.collector(chunk.project) == Some(self.ring) && kept.size > 0);
         for (chunk, kept) in ours.filter(|(chunk, _)| !self.needed.contains(chunk)) {
             if kept.lease == Some(Kept::LOST_LEASE) {
-                out.push(Action::Write(Write::Lease(*chunk, yard.lease_end(self.ring))));
+                out.push(Action::Write(Write::Lease(*chunk, yard.upload_lease(self.ring))));
             } else if kept.lease < Some(self.time) {
                 yard.shelf.discard(self.ring, *chunk, self.time, out);
             }

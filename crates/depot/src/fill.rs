@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use keel_machine::{Action, Instant, Snapshot};
+use keel_machine::{Action, Instant, Lease, Snapshot};
 use keel_proof::content::Content;
 use keel_proof::{Block, Outcome, ProjectId, RingId};
 
@@ -57,7 +57,11 @@ impl Fill {
             && let Some((ring, project, content)) = self.queued.pop_front()
         {
             // The lease guards against a census that passed this version's place before it was saved.
-            let terms = Terms { lease: Some(yard.receipt_end(ring)), source: None, fetch_from: now + GRACE };
+            let terms = Terms {
+                lease: Some(Lease::Saved(yard.receipt_end(ring))),
+                source: None,
+                fetch_from: now + GRACE,
+            };
             self.gatherings.extend(Gathering::new(ring, project, content, terms));
         }
         self.gatherings.retain_mut(|gathering| {

@@ -1,8 +1,8 @@
 //! Making sure that every chunk of some content is on the shelf, a bounded piece of work at a time.
 
-use keel_machine::{Action, Instant};
+use keel_machine::{Action, Instant, Lease};
 use keel_proof::content::{ChunkId, Content, Need, Walk};
-use keel_proof::{Hash, Invalid, ProjectId, RingId, ServerId, Time};
+use keel_proof::{Hash, Invalid, ProjectId, RingId, ServerId};
 
 use crate::yard::Yard;
 
@@ -20,8 +20,8 @@ pub struct Gathering {
 
 #[derive(Clone, Copy, Default)]
 pub struct Terms {
-    /// Every chunk is leased until then.
-    pub lease: Option<Time>,
+    /// For every chunk. `None` for a version that was saved long ago.
+    pub lease: Option<Lease>,
     pub source: Option<ServerId>,
     /// Nothing is fetched earlier, since it may be on its way.
     pub fetch_from: Instant,
@@ -69,10 +69,12 @@ impl Gathering {
         yard: &mut Yard,
         out: &mut Vec<Action>,
     ) -> Result<Progress, Failure> {
+        // Whatever was fetched has been leased as an upload is.
+        let fetched = self.terms.lease.or(Some(Lease::Saved(yard.receipt_end(self.ring))));
         for (hash, size) in std::mem::take(&mut self.missing) {
             if yard.fetcher.wants(&self.id(hash)) {
                 self.missing.push((hash, size));
-            } else if !self.secure(hash, size, yard, out)? {
+            } else if !self.secure(hash, size, fetched, yard, out)? {
                 return Err(Failure::Unavailable);
             }
         }
@@ -87,7 +89,9 @@ impl Gathering {
                 None => break,
             };
             shift.met.push(self.id(hash));
-            if !(self.secure(hash, size, yard, out)? && (size.is_some() || self.open(hash, yard)?)) {
+            if !(self.secure(hash, size, self.terms.lease, yard, out)?
+                && (size.is_some() || self.open(hash, yard)?))
+            {
                 self.fetch(now, hash, size, yard)?;
             }
         }
@@ -99,11 +103,12 @@ impl Gathering {
         &self,
         hash: Hash,
         size: Option<u64>,
+        lease: Option<Lease>,
         yard: &Yard,
         out: &mut Vec<Action>,
     ) -> Result<bool, Failure> {
-        let found = match self.terms.lease {
-            Some(until) => yard.shelf.lease(self.id(hash), until, out),
+        let found = match lease {
+            Some(lease) => yard.shelf.lease(self.id(hash), lease, out),
             None => yard.shelf.kept(&self.id(hash)).map(|kept| kept.size),
         };
         // Otherwise a reader would blame honest servers for slices that cannot verify.

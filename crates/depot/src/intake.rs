@@ -7,7 +7,7 @@ use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use keel_machine::{Action, Event, Instant, Link, Part, Peer, Ticket};
+use keel_machine::{Action, Event, Instant, Lease, Link, Part, Peer, Ticket};
 use keel_proof::content::{CHUNK_BYTES, ChunkId, Content};
 use keel_proof::{Blob, Hash, Invalid, PublicKey, RingId, ServerId};
 use keel_wire::depot::{OFFER_HASHES, Relay, Step, Uploader};
@@ -107,8 +107,8 @@ impl Intake {
         if hashes.len() > OFFER_HASHES {
             return Err(yard.seats.invalid(ring, &Invalid::Malformed("an offer is too long")));
         }
-        let until = yard.lease_end(ring);
-        let is_held = |hash: &Hash| yard.shelf.lease(upload.chunk(*hash), until, out).is_some();
+        let lease = yard.upload_lease(ring);
+        let is_held = |hash: &Hash| yard.shelf.lease(upload.chunk(*hash), lease, out).is_some();
         let (held, lacking): (Vec<_>, Vec<_>) = hashes.into_iter().partition(is_held);
         if !lacking.is_empty() && yard.shelf.disk.nearly_full() {
             return Err(Declined::Full);
@@ -147,9 +147,13 @@ impl Intake {
         let Uploader { tag, ring, project, .. } = upload.uploader;
         let expires = yard.receipt_end(ring);
         let fetch_from = if content.depth == 0 { now + PUSH_TIME } else { now };
-        let gathering =
-            Gathering::new(ring, project, content, Terms { lease: Some(expires), source, fetch_from })
-                .map_err(|why| yard.seats.invalid(ring, &why))?;
+        let gathering = Gathering::new(
+            ring,
+            project,
+            content,
+            Terms { lease: Some(Lease::Firm(expires)), source, fetch_from },
+        )
+        .map_err(|why| yard.seats.invalid(ring, &why))?;
         let stored =
             Event::Stored { to: Peer::Client(upload.client.0), tag, ring, project, content, expires };
         self.claims.insert(upload.client, Claim { user: upload.user, gathering, stored });

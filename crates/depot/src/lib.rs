@@ -55,8 +55,7 @@ pub struct Depot {
 /// How long things last. The simulator shortens them.
 #[derive(Clone, Copy, Debug)]
 pub struct Periods {
-    /// By the ring's time, for a chunk that no version needs: an upload may take, or be resumed within,
-    /// this long. A receipt lasts half of it.
+    /// By the ring's time, for a chunk that is not saved yet: an upload may take, or be resumed within, this long.
     pub lease: Duration,
     /// The rest after a census of a ring, and after a scrub of the disk.
     pub rest: Duration,

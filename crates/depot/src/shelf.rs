@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use keel_machine::{Action, Disk, Instant, Kept, Notice, Ticket, Write};
+use keel_machine::{Action, Disk, Instant, Kept, Lease, Leases, Notice, Ticket, Write};
 use keel_proof::content::ChunkId;
 use keel_proof::{Blob, RingId, Time};
 
@@ -43,21 +43,21 @@ impl Shelf {
         self.recent.get(id).map(|(bytes, _)| bytes.clone()).or_else(|| self.disk.chunk(id))
     }
 
-    /// The size of the chunk, if it is kept. Its lease then lasts until `until` at least.
-    pub fn lease(&self, id: ChunkId, until: Time, out: &mut Vec<Action>) -> Option<u64> {
+    /// The size of the chunk, if it is kept. It is then leased.
+    pub fn lease(&self, id: ChunkId, lease: Lease, out: &mut Vec<Action>) -> Option<u64> {
         let kept = self.kept(&id)?;
         // Even if it is leased for longer: another part may have written it since, and not synced it.
-        out.push(Action::Write(Write::Lease(id, until)));
+        out.push(Action::Write(Write::Lease(id, lease)));
         Some(kept.size)
     }
 
     /// The caller has checked the hash.
-    pub fn put(&mut self, now: Instant, id: ChunkId, bytes: Blob, until: Time, out: &mut Vec<Action>) {
-        if self.lease(id, until, out).is_none() {
+    pub fn put(&mut self, now: Instant, id: ChunkId, bytes: Blob, lease: Lease, out: &mut Vec<Action>) {
+        if self.lease(id, lease, out).is_none() {
             out.push(Action::Write(Write::Chunk(id, bytes.clone())));
-            out.push(Action::Write(Write::Lease(id, until)));
+            out.push(Action::Write(Write::Lease(id, lease)));
             self.recent_bytes += weight(&bytes);
-            self.recent.insert(id, (bytes, until));
+            self.recent.insert(id, (bytes, Leases::default().with(lease).end()));
             self.arrivals.push_back((now, id));
             self.sync_by.get_or_insert(now + SYNC_WITHIN);
         }

@@ -4,7 +4,7 @@
 
 use std::time::Duration;
 
-use keel_machine::{Action, Context, Instant, Notice, Peer};
+use keel_machine::{Action, Context, Instant, Lease, Notice, Peer};
 use keel_proof::content::{CHUNK_BYTES, ChunkId};
 use keel_proof::limits::RING_MEMBERS;
 use keel_proof::{Blob, Hash, Invalid, RingId, ServerId, Time};
@@ -14,6 +14,9 @@ use keel_wire::depot::{Relay, ToDepot, Transfer};
 use crate::fetch::Fetcher;
 use crate::seats::Seats;
 use crate::shelf::Shelf;
+
+/// Well over a request's lifetime. The chunks of a version that expires sooner stay this long all the same.
+const RECEIPT_LIFETIME: Duration = Duration::from_secs(300);
 
 pub struct Yard {
     pub seats: Seats,
@@ -32,14 +35,13 @@ impl Yard {
         Self { seats: Seats::new(context), shelf, fetcher: Fetcher::default(), lease }
     }
 
-    /// When a lease on a chunk ends, if it is taken now.
-    pub fn lease_end(&self, ring: RingId) -> Time {
-        self.seats.time(ring).unwrap_or_default() + self.lease
+    pub fn upload_lease(&self, ring: RingId) -> Lease {
+        Lease::Upload(self.seats.time(ring).unwrap_or_default() + self.lease)
     }
 
-    /// Sooner than a lease, so that a receipt seldom has to renew the leases of its chunks.
+    /// When a receipt ends, if it is given now.
     pub fn receipt_end(&self, ring: RingId) -> Time {
-        self.lease_end(ring) - self.lease / 2
+        self.seats.time(ring).unwrap_or_default() + RECEIPT_LIFETIME
     }
 
     /// Fetches a chunk, from `source` if it will, unless it has come by `at`. False if too many are wanted.
@@ -58,7 +60,7 @@ impl Yard {
     /// Keeps a chunk whose hash is checked, and passes it to those who wait for it.
     pub fn keep(&mut self, now: Instant, ring: RingId, chunk: ChunkId, bytes: Blob, out: &mut Vec<Action>) {
         self.fetcher.arrived(chunk, &bytes, out);
-        self.shelf.put(now, chunk, bytes, self.lease_end(ring), out);
+        self.shelf.put(now, chunk, bytes, self.upload_lease(ring), out);
     }
 
     /// Each relay is made once, and none into us is passed on, so a hostile plan cannot loop or multiply.
@@ -104,7 +106,8 @@ impl Yard {
             Transfer::Here(_) => {}
             Transfer::Push { bytes, relays } => {
                 self.push(ring, chunk, &bytes, &relays, out);
-                if !self.shelf.disk.nearly_full() {
+                // A push that trails its save would lease the chunk anew, for an upload that is over.
+                if !self.shelf.disk.nearly_full() && self.shelf.kept(&chunk).is_none() {
                     self.keep(now, ring, chunk, bytes, out);
                 }
             }

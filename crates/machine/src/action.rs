@@ -4,7 +4,7 @@ use keel_proof::content::ChunkId;
 use keel_proof::{Blob, Hash, KeyRange, RingId, SecretKey, ServerId, Time};
 use keel_wire::Message;
 
-use crate::{Event, Notice, Part, Peer, Snapshot};
+use crate::{Event, Lease, Notice, Part, Peer, Snapshot};
 
 #[derive(Clone)]
 pub enum Action {
@@ -40,9 +40,9 @@ pub enum Write {
     Forget,
     /// Content to keep for good. The writer has checked its hash.
     Chunk(ChunkId, Blob),
-    /// A kept chunk may not be discarded until a head stamped later than this. A lease never shortens.
+    /// A kept chunk may not be discarded until a head stamped later than the end of its leases.
     /// Once it is synced so is the chunk, whichever part wrote it.
-    Lease(ChunkId, Time),
+    Lease(ChunkId, Lease),
     /// Spares chunks, kept or yet to be written, for a head of this ring with this time. It takes effect at
     /// once, and is not durable.
     Pin(RingId, Time, Pinned),

@@ -9,6 +9,7 @@
 mod action;
 mod clock;
 mod event;
+mod lease;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -22,6 +23,7 @@ pub use action::{Action, Pinned, Ticket, Write};
 pub use clock::{Instant, Now};
 pub use event::{Event, Notice, Snapshot};
 pub use keel_wire::admin::Space;
+pub use lease::{Lease, Leases};
 
 pub trait Machine: Send {
     fn handle(&mut self, now: Now, input: Input, out: &mut Vec<Action>);
@@ -134,7 +136,7 @@ pub trait Disk: Send + Sync {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Kept {
     pub size: u64,
-    /// `None` for a chunk that the depot never handled.
+    /// When its leases end. `None` for a chunk that the depot never handled.
     pub lease: Option<Time>,
 }
 

@@ -29,7 +29,7 @@ pub struct Config {
     pub memory_bytes: u64,
     /// Threads for the network and for checking signatures. 0 chooses by role and by the machine.
     pub threads: usize,
-    /// How long uploaded content is kept even if no version needs it. An upload may take, or be resumed within,
+    /// How long uploaded content is kept if it is not saved. An upload may take, or be resumed within,
     /// this long. At least 10.
     pub upload_minutes: u64,
     /// How fast a primary reads back what it stores, to find damage.
@@ -86,7 +86,6 @@ impl Config {
         usize::try_from((self.memory(role) / CLIENT_BYTES).min(open_files / 4 * 3)).unwrap_or(usize::MAX)
     }
 
-    /// A receipt lasts half a lease, and must outlast a request.
     pub(crate) fn periods(&self) -> Periods {
         Periods {
             lease: Duration::from_secs(self.upload_minutes.max(10).saturating_mul(60)),

@@ -49,7 +49,7 @@ impl Shape {
             sign_time: Duration::ZERO,
             sync_time: Duration::from_millis(1),
             periods: Periods {
-                // The shortest that the depot allows, so that a scenario can outlast a lease.
+                // The shortest that a server allows, so that a scenario can outlast a lease.
                 lease: Duration::from_secs(600),
                 rest: Duration::from_secs(10),
                 grace: Duration::ZERO,

@@ -9,7 +9,7 @@ use keel_adversary::Attack;
 use keel_client::Error;
 use keel_client::core::Recency;
 use keel_proof::content::{Content, split};
-use keel_proof::{Blob, Condition, Hash, Metadata, Op, Outcome, Receipt, RingId, ServerId, SiteId};
+use keel_proof::{Blob, Condition, Hash, Metadata, Op, Outcome, Receipt, RingId, ServerId, Settings, SiteId};
 use keel_sim::{Ask, CallId, Damage, Detail, Node, Shape, Sim, Told, key};
 use keel_wire::Message;
 use keel_wire::depot::{Step, ToDepot, Transfer};
@@ -213,6 +213,27 @@ fn an_abandoned_upload_is_collected_by_the_rings_time_and_by_no_clock() {
     assert!(sim.run_until(secs(60), |sim| sim.rare["chunk collected"].is_multiple_of(4)));
     sim.run_for(secs(30));
     assert_eq!((holders(&sim, &abandoned).len(), holders(&sim, &kept).len()), (0, 4));
+    assert_eq!(sim.check(), Ok(()));
+}
+
+#[test]
+fn an_expired_file_goes_with_its_receipts_while_an_unsaved_upload_stays() {
+    let mut shape = Shape { secondaries: Vec::new(), ..Shape::tolerating(1) };
+    shape.periods.lease = secs(48 * 3600);
+    let mut sim = cluster(shape);
+    let no_history = Settings { keep_versions: Some(0), ..Settings::default() };
+    let call = sim.ask(0, Ask::Administer(sim.file(""), Op::Configure(no_history)));
+    saved(&mut sim, call);
+    let [pushed, pulled, latest, unsaved] =
+        [(0, ONE_CHUNK), (1, MANY_CHUNKS), (2, ONE_CHUNK), (3, MANY_CHUNKS)].map(|it| noise(it.0, it.1));
+    [&pushed, &pulled, &latest].into_iter().for_each(|bytes| _ = save(&mut sim, bytes));
+    claim(&mut sim, &unsaved);
+
+    let copies = |sim: &Sim| [&pushed, &pulled, &latest, &unsaved].map(|bytes| holders(sim, bytes).len());
+    sim.run_for(secs(280));
+    assert_eq!(copies(&sim), [4, 4, 4, 4]);
+    sim.run_for(secs(60));
+    assert_eq!(copies(&sim), [0, 0, 4, 4]);
     assert_eq!(sim.check(), Ok(()));
 }
 

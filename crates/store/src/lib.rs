@@ -137,7 +137,7 @@ impl Store {
                 self.shared.cache.queue(*id, bytes.clone());
             }
             Write::Nodes(ring, nodes) => self.shared.nodes.queue(*ring, nodes),
-            Write::Lease(id, until) => self.or_fail(kept.lease(id, *until)),
+            Write::Lease(id, lease) => self.or_fail(kept.lease(id, *lease)),
             Write::Discard(id, time) => {
                 if let Some(place) = self.or_fail(kept.discard(id, *time)) {
                     self.hot.remove(id);

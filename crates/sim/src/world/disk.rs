@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::ops::Bound;
 use std::sync::Arc;
 
-use keel_machine::{Disk, Kept, Recovered, Snapshot, Write};
+use keel_machine::{Disk, Kept, Lease, Leases, Recovered, Snapshot, Write};
 use keel_proof::content::ChunkId;
 use keel_proof::map::{MissingNode, Node, NodeSource};
 use keel_proof::{Blob, Directory, Hash, Height, RingId, Time, Verifier};
@@ -59,8 +59,8 @@ struct Chunk {
     bytes: Blob,
     synced: bool,
     rotten: bool,
-    lease: Option<Time>,
-    synced_lease: Option<Time>,
+    lease: Option<Leases>,
+    synced_lease: Option<Leases>,
 }
 
 impl SimulatedDisk {
@@ -94,14 +94,16 @@ impl SimulatedDisk {
                 chunk.synced &= !std::mem::take(&mut chunk.rotten);
                 chunk.bytes = bytes.clone();
             }
-            Write::Lease(id, until) => {
-                contents.chunks.entry(*id).and_modify(|chunk| chunk.lease = chunk.lease.max(Some(*until)));
+            Write::Lease(id, lease) => {
+                let grant =
+                    |chunk: &mut Chunk| chunk.lease = Some(chunk.lease.unwrap_or_default().with(*lease));
+                contents.chunks.entry(*id).and_modify(grant);
             }
             Write::Pin(ring, time, pinned) => contents.pins.pin(*ring, *time, pinned),
             Write::Unpin(ring, before) => contents.pins.release(*ring, *before),
             Write::Discard(id, _) if contents.pins.hold(id) => {}
             Write::Discard(id, time) => {
-                contents.chunks.retain(|kept, chunk| kept != id || chunk.lease >= Some(*time));
+                contents.chunks.retain(|kept, chunk| kept != id || chunk.kept().lease >= Some(*time));
             }
             Write::Cache(id, bytes) => {
                 assert_eq!(Hash::of_bytes(bytes), id.hash, "a writer checks a chunk's hash");
@@ -200,9 +202,11 @@ impl SimulatedDisk {
             Damage::Index => {
                 contents.nodes.clear();
                 contents.checkpoints.clear();
-                contents.chunks.values_mut().for_each(|chunk| {
-                    (chunk.lease, chunk.synced_lease) = (Some(Kept::LOST_LEASE), Some(Kept::LOST_LEASE))
-                });
+                let lost = Some(Leases::default().with(Lease::Firm(Kept::LOST_LEASE)));
+                contents
+                    .chunks
+                    .values_mut()
+                    .for_each(|chunk| (chunk.lease, chunk.synced_lease) = (lost, lost));
             }
         }
     }
@@ -233,7 +237,7 @@ impl SimulatedDisk {
 
 impl Chunk {
     fn kept(&self) -> Kept {
-        Kept { size: self.bytes.len() as u64, lease: self.lease }
+        Kept { size: self.bytes.len() as u64, lease: self.lease.map(Leases::end) }
     }
 }
 

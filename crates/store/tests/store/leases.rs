@@ -2,7 +2,7 @@
 
 use std::os::unix::fs::MetadataExt;
 
-use keel_machine::{Disk, Kept, Part, Write};
+use keel_machine::{Disk, Kept, Lease, Part, Write};
 use keel_proof::content::ChunkId;
 use keel_proof::{ProjectId, Role, Time};
 
@@ -18,8 +18,9 @@ fn leased(chunks: u64) -> Server {
     for number in 0..chunks {
         let (id, bytes) = chunk(number, SIZE as usize);
         running.store.write(Part::Depot, Write::Chunk(id, bytes));
-        running.store.write(Part::Depot, Write::Lease(id, Time(number)));
-        running.store.write(Part::Depot, Write::Lease(id, Time(0)));
+        running.store.write(Part::Depot, Write::Lease(id, Lease::Firm(Time(number))));
+        running.store.write(Part::Depot, Write::Lease(id, Lease::Upload(Time(99))));
+        running.store.write(Part::Depot, Write::Lease(id, Lease::Saved(Time(0))));
     }
     running.sync(Part::Depot);
     server
@@ -57,7 +58,7 @@ fn a_synced_lease_vouches_for_a_chunk_that_another_part_has_not_written_out() {
     let server = Server::new(Role::Primary);
     let (running, (id, bytes)) = (server.start(), chunk(0, 1000));
     running.store.write(Part::Tree, Write::Chunk(id, bytes));
-    running.store.write(Part::Depot, Write::Lease(id, Time(1)));
+    running.store.write(Part::Depot, Write::Lease(id, Lease::Firm(Time(1))));
     running.sync(Part::Depot);
     assert!(space(&server) > 0);
 }

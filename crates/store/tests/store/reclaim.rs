@@ -3,7 +3,7 @@
 use std::os::unix::fs::FileExt;
 use std::time::{Duration, Instant};
 
-use keel_machine::{Disk, Kept, Part, Pinned, Write};
+use keel_machine::{Disk, Kept, Lease, Part, Pinned, Write};
 use keel_proof::{Role, Time};
 
 use crate::files_in;
@@ -119,7 +119,7 @@ fn a_pin_spares_a_chunk_until_it_is_released() {
 #[test]
 fn a_rebuilt_index_says_that_it_has_lost_the_leases() {
     let (server, id) = (packed(), nth(1).0);
-    server.start().store.write(Part::Depot, Write::Lease(id, LATER));
+    server.start().store.write(Part::Depot, Write::Lease(id, Lease::Firm(LATER)));
     std::fs::remove_dir_all(server.path("index")).unwrap();
     assert_eq!(server.start().store.kept(&id).unwrap().lease, Some(Kept::LOST_LEASE));
 }

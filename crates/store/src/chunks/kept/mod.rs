@@ -12,6 +12,7 @@ use std::mem;
 use std::path::PathBuf;
 use std::sync::Arc;
 
+use keel_machine::{Lease, Leases};
 use keel_proof::content::ChunkId;
 use keel_proof::{Blob, Hash, ProjectId, Time};
 use parking_lot::Mutex;
@@ -143,12 +144,14 @@ impl Kept {
     }
 
     /// It is durable after the index's next sync.
-    pub fn lease(&self, id: &ChunkId, until: Time) -> io::Result<()> {
-        if self.describe(id).is_none_or(|kept| kept.lease >= Some(until)) {
+    pub fn lease(&self, id: &ChunkId, lease: Lease) -> io::Result<()> {
+        let before: Option<Leases> = self.index.get(Table::Leases, &key(id));
+        let after = before.unwrap_or_default().with(lease);
+        if before == Some(after) || self.size(id).is_none() {
             return Ok(());
         }
         let mut batch = self.index.batch();
-        batch.insert(Table::Leases, &key(id), &until);
+        batch.insert(Table::Leases, &key(id), &after);
         batch.commit()
     }
 
@@ -201,7 +204,11 @@ impl Kept {
         // An index that has never heard of this pack may be a new one, in place of one that held leases.
         let mut batch = self.index.batch();
         for (id, _) in chunks.iter().filter(|(id, _)| covered == 0 && self.lease_of(id).is_none()) {
-            batch.insert(Table::Leases, &key(id), &keel_machine::Kept::LOST_LEASE);
+            batch.insert(
+                Table::Leases,
+                &key(id),
+                &Leases::default().with(Lease::Firm(keel_machine::Kept::LOST_LEASE)),
+            );
         }
         batch.commit()?;
         self.index(Packed { pack, end: length, is_last: true, chunks })
@@ -220,7 +227,7 @@ impl Kept {
     }
 
     fn lease_of(&self, id: &ChunkId) -> Option<Time> {
-        self.index.get(Table::Leases, &key(id))
+        self.index.get(Table::Leases, &key(id)).map(Leases::end)
     }
 
     fn read_at(&self, id: &ChunkId, place: Place) -> Option<Blob> {

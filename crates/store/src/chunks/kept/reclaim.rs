@@ -10,6 +10,7 @@ use std::io;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use keel_machine::Leases;
 use keel_proof::Time;
 use keel_proof::content::ChunkId;
 use keel_proof::limits::INLINE_BYTES;
@@ -51,7 +52,8 @@ impl Kept {
     pub fn discard(&self, id: &ChunkId, time: Time) -> io::Result<Option<Place>> {
         let _indexing = self.indexing.lock();
         // A lease that cannot be read may be one that holds.
-        let unleased = self.index.try_get(Table::Leases, &key(id)).is_ok_and(|lease| lease < Some(time));
+        let unleased =
+            self.index.try_get(Table::Leases, &key(id)).is_ok_and(|it| it.map(Leases::end) < Some(time));
         let place = self.indexed(id).filter(|_| unleased && !self.unindexed.lock().contains_key(id));
         let Some(place) = place.filter(|_| self.doom(id)) else { return Ok(None) };
         let mut batch = self.index.batch();
@@ -221,6 +223,7 @@ fn next_live(kept: &Kept, labels: &mut Labels) -> io::Result<(Vec<Live>, bool)> 
 
 #[cfg(test)]
 mod tests {
+    use keel_machine::Lease;
     use keel_proof::{Hash, ProjectId, encode};
 
     use super::*;
@@ -232,5 +235,7 @@ mod tests {
         assert_eq!(encode(&key(&id)), [&[0; 15][..], &[1], &[2; 32]].concat());
         assert_eq!(encode(&Place { pack: 1, offset: 2, size: 3 }), encode(&(1u64, 2u32, 3u32)));
         assert_eq!(encode(&Loss { waste: 1, holes: 2 }), encode(&(1u64, 2u64)));
+        let leases = Leases::default().with(Lease::Firm(Time(1))).with(Lease::Upload(Time(2)));
+        assert_eq!(encode(&leases), encode(&(1u64, 2u64)));
     }
 }
