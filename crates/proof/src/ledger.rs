@@ -16,8 +16,10 @@ pub struct Settings {
     pub keep_seconds: Option<u64>,
     /// A version is kept while its number is at most this far below the latest.
     pub keep_versions: Option<u64>,
-    /// A save may not take [`Ledger::bytes`] past this.
+    /// For [`Ledger::bytes`] of all the project's rings together.
     pub quota: Option<u64>,
+    /// How much of the quota belongs to the project's other rings.
+    pub reserved: u64,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -34,7 +36,7 @@ pub struct Ledger {
 
 impl Default for Settings {
     fn default() -> Self {
-        Self { keep_seconds: Some(THIRTY_DAYS), keep_versions: None, quota: None }
+        Self { keep_seconds: Some(THIRTY_DAYS), keep_versions: None, quota: None, reserved: 0 }
     }
 }
 
@@ -49,6 +51,16 @@ impl Ledger {
     /// The sizes of all kept versions. Bytes that two of them share count twice.
     pub fn bytes(&self) -> u64 {
         self.live_bytes.saturating_add(self.old_bytes)
+    }
+
+    /// The most that [`Self::bytes`] may grow to in this ring.
+    pub fn allowance(&self) -> Option<u64> {
+        Some(self.settings.quota?.saturating_sub(self.settings.reserved))
+    }
+
+    /// Gives up some of this ring's part of the quota.
+    pub fn cede(&mut self, bytes: u64) {
+        self.settings.reserved = self.settings.reserved.saturating_add(bytes);
     }
 
     pub fn replace_latest(&mut self, path: &str, previous: Option<&Version>, version: &Version) {

@@ -2,6 +2,7 @@
 //!
 //! - Only a file's history is ever thinned. Its latest version stays, even a delete, so numbers never restart.
 //! - The limit by count is applied by the save that crosses it, and the limit by age by a `sweep`.
+//! - Rings never wait for each other, so each has a part of a project's quota. The parts add up to it at most.
 //! - A ledger is written once a batch, however many of its project's files changed.
 
 use keel_proof::limits::HIDDEN;
@@ -17,7 +18,7 @@ impl Execution {
     /// Makes `version` the latest, if the quota allows. A change that takes no more room always fits.
     pub(crate) fn supersede(&mut self, key: &Key, previous: Option<&Version>, version: &Version) -> Step {
         let before = self.ledger(key.project)?;
-        let Settings { keep_versions, quota, .. } = before.settings;
+        let keep_versions = before.settings.keep_versions;
         let kept = previous.filter(|_| keep_versions != Some(0) && !key.path.starts_with(HIDDEN));
         let surplus = match kept.zip(keep_versions).and_then(|(kept, count)| kept.number.0.checked_sub(count))
         {
@@ -28,7 +29,8 @@ impl Execution {
         ledger.replace_latest(&key.path, previous, version);
         kept.iter().for_each(|kept| ledger.add_old(kept));
         surplus.iter().for_each(|surplus| ledger.remove_old(surplus));
-        require(quota.is_none_or(|quota| ledger.bytes() <= quota.max(before.bytes())), Refusal::Quota)?;
+        let fits = before.allowance().is_none_or(|most| ledger.bytes() <= most.max(before.bytes()));
+        require(fits, Refusal::Quota)?;
 
         self.state.add_version(key, kept, version)?;
         if let Some(surplus) = &surplus {
@@ -73,11 +75,25 @@ impl Execution {
         Ok(self.state.set_note(Note::Owners(project), &0_u64)?)
     }
 
+    /// For a project that a split cuts in two. Each half gets half of the room that is left.
+    pub(crate) fn halve_room(&mut self, project: ProjectId) -> Result<(), MissingNode> {
+        let mut ledger = self.ledger(project)?;
+        if let Some(most) = ledger.allowance() {
+            ledger.cede(most.saturating_sub(ledger.bytes()).div_ceil(2));
+            self.ledgers.insert(project, ledger);
+        }
+        Ok(())
+    }
+
     /// False if it was not kept.
     pub(crate) fn drop_old_version(&mut self, key: &Key, number: VersionNumber) -> Result<bool, MissingNode> {
         let Some(version) = self.state.old_version(key, number)? else { return Ok(false) };
         let mut ledger = self.ledger(key.project)?;
         ledger.remove_old(&version);
+        if !self.rules.committee.range.contains(key) {
+            // The other half of a split expires it too, and the room is theirs.
+            ledger.cede(version.size());
+        }
         self.ledgers.insert(key.project, ledger);
         self.release(version.size());
         self.state.remove_old_version(key, number).map(|()| true)

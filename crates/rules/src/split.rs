@@ -1,6 +1,6 @@
 //! A ring gives its upper keys to an offshoot of the same members, under the administrators' mandate.
 //!
-//! The split is a handover with two successors, and changes nothing in the state. So both halves carry on
+//! The split is a handover with two successors, which begin with the same state. So both halves carry on
 //! the ring's height, outcomes and rights.
 
 use keel_proof::limits::{HIDDEN, PATH_BYTES};
@@ -29,6 +29,9 @@ impl Execution {
         // Tools count on one order among a project's hidden files.
         let at = if at.path.starts_with(HIDDEN) { Key::new(at.project, HIDDEN) } else { at };
         self.successors.extend(current.halves(&at, self.view).ok_or(Refusal::Invalid)?);
+        if !at.path.is_empty() {
+            self.halve_room(at.project)?;
+        }
         Ok(())
     }
 

@@ -10,7 +10,8 @@ use keel_wire::Message;
 use keel_wire::ring::{ToMember, ToRing};
 use keel_wire::tree::{ToHolder, ToTree};
 
-const NO_HISTORY: Settings = Settings { keep_seconds: None, keep_versions: Some(0), quota: None };
+const NO_HISTORY: Settings =
+    Settings { keep_seconds: None, keep_versions: Some(0), quota: None, reserved: 0 };
 
 fn secs(seconds: u64) -> Duration {
     Duration::from_secs(seconds)

@@ -40,6 +40,20 @@ fn a_project_splits_under_writes_and_stays_one_project() {
     assert_eq!(names(&cluster), before);
     rights_and_the_ledger_span_every_ring(&cluster);
     certificates_reach_every_ring(&cluster);
+    a_quota_is_divided_among_the_rings(&cluster);
+}
+
+fn a_quota_is_divided_among_the_rings(cluster: &Cluster) {
+    let shown = succeeds(&mut cluster.keel(&["project", "show", "demo", "--json"]));
+    let shown: serde_json::Value = serde_json::from_str(&shown).unwrap();
+    let held = ["live_bytes", "old_bytes"].map(|it| shown[it].as_u64().unwrap()).iter().sum::<u64>();
+    succeeds(&mut cluster.keel(&["project", "set", "demo", "--quota", &format!("{}B", held + 12)]));
+    for address in ["keel://demo/dir/a", "keel://demo/zebra"] {
+        succeeds(&mut cluster.keel(&["cp", "source", address]));
+        fails(&mut cluster.keel(&["cp", "source", address]), 6, "quota");
+    }
+    let shown = succeeds(&mut cluster.keel(&["project", "show", "demo"]));
+    assert!(shown.contains("room for 0 B, 4 B, 0 B"), "{shown}");
 }
 
 fn certificates_reach_every_ring(cluster: &Cluster) {

@@ -93,6 +93,7 @@ impl Changes {
             } else {
                 ledger.remove_old(&version);
             }
+            ledger.cede(version.size());
             self.set_ledger(project, &ledger)?;
         }
         self.map.remove(name, key)

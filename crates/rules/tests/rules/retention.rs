@@ -8,7 +8,7 @@ use keel_proof::*;
 use crate::ring::*;
 
 const DAY: u64 = 24 * 3600;
-const FOR_EVER: Settings = Settings { keep_seconds: None, keep_versions: None, quota: None };
+const FOR_EVER: Settings = Settings { keep_seconds: None, keep_versions: None, quota: None, reserved: 0 };
 const OVER_QUOTA: Outcome = Outcome::Refused(Refusal::Quota);
 
 impl Ring {

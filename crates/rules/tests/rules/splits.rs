@@ -111,6 +111,25 @@ fn each_half_sheds_the_other_a_little_at_a_time_and_counts_its_own() {
 }
 
 #[test]
+fn the_halves_of_a_project_have_no_more_than_its_quota_between_them() {
+    let mut lower = Ring::holding(numbered(3000));
+    let settings = Settings { quota: Some(30_021), ..Settings::default() };
+    assert_eq!(lower.run(OWNER, file(""), Op::Configure(settings)), DONE);
+    assert_eq!(lower.split(Some("1000")), DONE);
+    let mut upper = lower.offshoot();
+    for (half, path, held) in [(&mut lower, "0", 10_000), (&mut upper, "9", 20_000)] {
+        let put = |half: &mut Ring, bytes| half.run(OWNER, file(path), save(Condition::Always, bytes));
+        // Before it has shed the other half, and after.
+        assert_eq!(put(half, b"123456"), Outcome::Saved(VersionNumber(1)));
+        assert_eq!(put(half, b"12345"), Outcome::Refused(Refusal::Quota));
+        half.idle(3);
+        assert_eq!(put(half, b"12345"), Outcome::Refused(Refusal::Quota));
+        assert_eq!(put(half, b"1234"), Outcome::Saved(VersionNumber(2)));
+        assert_eq!((half.counted().bytes(), half.counted().allowance()), (held + 10, Some(held + 10)));
+    }
+}
+
+#[test]
 fn a_half_that_has_no_part_in_a_project_forgets_it() {
     let mut lower = Ring::holding(numbered(50));
     assert_eq!(lower.split(Some("")), DONE);

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use keel_client::{Error, Recency};
+use keel_client::{Certified, Error, Recency};
 use keel_proof::{Ledger, Refusal, Settings};
 use serde_json::json;
 
@@ -53,7 +53,7 @@ pub struct Remove {
 
 pub async fn show(desk: &Desk, name: &str) -> Result<()> {
     let project = desk.user.client().project(name).await?.id;
-    desk.show([line(name, desk.user.ledger(project, desk.recency).await?.value)])
+    desk.show([line(name, &desk.user.ledgers(project, desk.recency).await?)])
 }
 
 pub async fn set(desk: &Desk, args: &Set) -> Result<()> {
@@ -64,9 +64,10 @@ pub async fn set(desk: &Desk, args: &Set) -> Result<()> {
         keep_seconds: or(args.keep_for, ledger.settings.keep_seconds),
         keep_versions: or(args.keep_versions, ledger.settings.keep_versions),
         quota: or(args.quota, ledger.settings.quota),
+        ..ledger.settings
     };
     desk.user.configure(project, settings).await?.saved()?;
-    desk.show([line(&args.name, Ledger { settings, ..ledger })])
+    desk.show([line(&args.name, &desk.user.ledgers(project, Recency::Fresh).await?)])
 }
 
 pub async fn remove(desk: &Desk, Remove { name, erase_history }: &Remove) -> Result<()> {
@@ -89,8 +90,19 @@ pub async fn remove(desk: &Desk, Remove { name, erase_history }: &Remove) -> Res
     desk.show([Line { text: format!("removed {name}"), json: json!({ "name": name, "outcome": "removed" }) }])
 }
 
-fn line(name: &str, Ledger { settings, files, live_bytes, old_versions, old_bytes, .. }: Ledger) -> Line {
-    let Settings { keep_seconds, keep_versions, quota } = settings;
+/// `parts` has a ledger for each of the project's rings.
+fn line(name: &str, parts: &[Certified<Ledger>]) -> Line {
+    let mut whole = parts[0].value;
+    parts[1..].iter().for_each(|part| whole.add(part));
+    let Ledger { settings, files, live_bytes, old_versions, old_bytes, .. } = whole;
+    let Settings { keep_seconds, keep_versions, quota, .. } = settings;
+    let room = Vec::from_iter(parts.iter().filter_map(|it| Some(it.allowance()?.saturating_sub(it.bytes()))));
+    let divided = match Vec::from_iter(room.iter().copied().map(show::size)).join(", ") {
+        sizes if room.len() > 1 => {
+            format!("; its rings have room for {sizes}. `keel project set` evens that out")
+        }
+        _ => String::new(),
+    };
     let or_none = |limit: Option<String>| limit.unwrap_or("unlimited".into());
     let time = |seconds| humantime::format_duration(Duration::from_secs(seconds)).to_string();
     let rows = [
@@ -101,11 +113,11 @@ fn line(name: &str, Ledger { settings, files, live_bytes, old_versions, old_byte
             "at most",
             format!("{} old versions of each file", or_none(keep_versions.map(|count| count.to_string()))),
         ),
-        ("quota", or_none(quota.map(show::size))),
+        ("quota", or_none(quota.map(show::size)) + &divided),
     ];
     let json = json!({
         "name": name, "files": files, "live_bytes": live_bytes, "old_versions": old_versions, "old_bytes": old_bytes,
-        "keep_seconds": keep_seconds, "keep_versions": keep_versions, "quota": quota,
+        "keep_seconds": keep_seconds, "keep_versions": keep_versions, "quota": quota, "room": room,
     });
     Line { text: show::table(&rows), json }
 }
