@@ -59,3 +59,27 @@ def test_tools_get_the_right_bytes_when_every_secondary_lies(tmp_path):
         said = lab.stop()
     liars, lies = re.search(r"lie by (.*) acted (\d+) times", said).groups()
     assert len(liars.split(", ")) == 16 and int(lies) > 0
+
+
+def test_versioning_holds_across_a_split_when_the_secondaries_replay():
+    """The state of versioning is kept in the project's last ring, and the objects here are in its first too."""
+    fault = 'fault=[{at_s=0,do="replay_old",target={role="secondary",count=16}}]'
+    lab = Cluster(*LAB, "--set", fault)
+    try:
+        user = User(lab.environment)
+        key = user.environment["KEEL_HOME"] + "/administrator.key"
+        user.run("keel", "admin", "split", "--at", "demo/m", "--key", key, "--yes")
+        bucket = Bucket(user.boto(), "demo")
+        for name in "za":
+            bucket.put(name, b"unversioned")
+        with gateway(user, "--site", "hamburg") as (afar,):
+            Bucket(afar.boto(), "demo").versioning("Enabled")
+        ids = {name: bucket.put(name, b"versioned").get("VersionId") for name in "az"}
+        assert ids == {"a": "2", "z": "2"}
+        for name in "az":
+            bucket.delete_object(Key=name, VersionId="null")
+        listed = [it for page in bucket.pages("list_object_versions", 1) for it in page.get("Versions", [])]
+        assert [(it["Key"], it["VersionId"]) for it in listed] == list(ids.items())
+        assert [bucket.get(name) for name in "az"] == [b"versioned"] * 2
+    finally:
+        lab.stop()

@@ -17,7 +17,7 @@ use keel_proof::{Condition, Outcome, Right, Time, VersionNumber, encode};
 
 use super::Bucket;
 use super::commit::{ROUNDS, contended};
-use crate::failure::Result;
+use crate::failure::{Result, fail};
 
 const FILE: &str = "versioning";
 
@@ -83,12 +83,26 @@ impl Bucket<'_> {
         Ok(timeline)
     }
 
-    /// One that is right about a version which this user has seen, and which was stamped at `time`.
+    /// One that is right about the versions stamped until `time`.
+    ///
+    /// ⚠ In a project that has split, the version and the timeline may be in two rings. Having seen the one
+    /// then says nothing of how old a read of the other is, and their clocks may differ.
     pub async fn timeline_until(&self, time: Time) -> Result<Arc<Timeline>> {
-        match self.account.timelines.get(&self.project) {
-            Some(timeline) if time < timeline.known_until => Ok(timeline),
-            _ => self.timeline(Recency::NEVER_BACKWARD).await,
+        let is_right = |timeline: &Arc<Timeline>| time < timeline.known_until;
+        if let Some(timeline) = self.account.timelines.get(&self.project).filter(is_right) {
+            return Ok(timeline);
         }
+        for round in 0..ROUNDS {
+            if round > 1 {
+                tokio::time::sleep(NOTICE / 3).await;
+            }
+            let timeline =
+                self.timeline(if round == 0 { Recency::NEVER_BACKWARD } else { Recency::Fresh }).await?;
+            if is_right(&timeline) {
+                return Ok(timeline);
+            }
+        }
+        fail!(ServiceUnavailable, "the clocks of this bucket's rings disagree; see `keel doctor`")
     }
 
     /// Returns once the state is in effect.
