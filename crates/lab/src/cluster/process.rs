@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anstream::eprintln;
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use keel_proof::{Role, SecretKey};
 use keel_server::{Config, Folder};
 use parking_lot::Mutex;
@@ -155,7 +155,12 @@ impl Process {
             for fault in self.faults().filter(|fault| fault.at == edge && fault.changes_disk()) {
                 self.change_disk(fault).await?;
             }
-            self.conform(edge).await?;
+            if self.faults().any(|fault| fault.at == edge && fault.kind == FaultKind::Restart) {
+                self.terminate().await?;
+                self.conform(clock.now()).await?;
+            } else {
+                self.conform(edge).await?;
+            }
         }
         Ok(())
     }
@@ -172,6 +177,17 @@ impl Process {
             self.spawn().await?;
         }
         self.signal(if paused { Signal::STOP } else { Signal::CONT })
+    }
+
+    /// As an operator stops it.
+    async fn terminate(&mut self) -> Result<()> {
+        self.tally.lock().stopping.insert(self.seat.id);
+        [Signal::TERM, Signal::CONT].into_iter().try_for_each(|signal| self.signal(signal))?;
+        let Some(mut running) = self.running.take() else { return Ok(()) };
+        let status = running.child.wait().await?;
+        running.listener.await?;
+        ensure!(status.success(), "{} ended with {status} when it was asked to stop", self.seat.name);
+        Ok(())
     }
 
     async fn change_disk(&mut self, fault: &'static Binding) -> Result<()> {
@@ -204,7 +220,7 @@ impl Process {
     }
 }
 
-/// It is aborted before the lab kills the process, so an end that it sees is the server's own.
+/// It is aborted before the lab kills the process, so an end that it sees is the server's own, or was asked for.
 async fn listen(
     seat: &'static Seat,
     log: PathBuf,
@@ -219,6 +235,9 @@ async fn listen(
             Ok(news) => tally.lock().hear(seat, news),
             Err(_) => eprintln!("{}: {line}", seat.name),
         }
+    }
+    if tally.lock().stopping.remove(&seat.id) {
+        return;
     }
     let why = format!("{} stopped by itself: {} (see {})", seat.name, last_words(&log), log.display());
     eprintln!("{why}");

@@ -12,6 +12,8 @@ use crate::plan::{Binding, Plan, Seat};
 pub(super) struct Tally {
     plan: &'static Plan,
     pub crashes: Vec<String>,
+    /// Those that have been asked to stop, and have not yet.
+    pub stopping: BTreeSet<ServerId>,
     resources: BTreeMap<ServerId, Resources>,
     /// By fault.
     acted: BTreeMap<usize, u64>,
@@ -41,8 +43,18 @@ struct Return {
 impl Tally {
     pub fn new(plan: &'static Plan) -> Self {
         let first_views = plan.directory.rings.iter().map(|(id, ring)| (id.0, (0, ring.members[0].server.0)));
-        let (crashes, resources, acted, caught, changes, returns) = Default::default();
-        Self { plan, views: first_views.collect(), crashes, resources, acted, caught, changes, returns }
+        let (crashes, stopping, resources, acted, caught, changes, returns) = Default::default();
+        Self {
+            plan,
+            views: first_views.collect(),
+            crashes,
+            stopping,
+            resources,
+            acted,
+            caught,
+            changes,
+            returns,
+        }
     }
 
     pub fn restarted(&mut self, seat: &'static Seat, started: i64) {

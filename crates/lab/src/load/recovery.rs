@@ -57,7 +57,7 @@ async fn recover(plan: &Plan, site: usize) -> Vec<String> {
     let operator = Operator::remote(new_client(plan, site).user(plan.setup.administrator()));
     let survey = operator.survey().await;
     let is_lost = |id: ServerId| {
-        let mut lasting = plan.faults.iter().filter(|fault| fault.until.is_none() && !fault.changes_disk());
+        let mut lasting = plan.faults.iter().filter(|fault| fault.until.is_none() && !fault.is_passing());
         !survey.voting.contains_key(&id) || lasting.any(|fault| fault.takes(id))
     };
     let lost = plan.servers.iter().filter(|seat| seat.role == Role::Primary && is_lost(seat.id));

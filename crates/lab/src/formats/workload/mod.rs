@@ -110,6 +110,7 @@ pub enum FaultKind {
     WipeDisk,
     OldDisk,
     CorruptDisk,
+    Restart,
     Silent,
     Lie,
     Equivocate,
