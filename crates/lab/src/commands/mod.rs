@@ -9,7 +9,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, bail};
 use keel_client::Profile;
-use keel_proof::SiteId;
+use keel_proof::{Hash, SiteId};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::signal::unix::{SignalKind, signal};
 
@@ -69,10 +69,13 @@ fn own_loopback() -> String {
     format!("127.{}.{middle}.{low}", 128 | high)
 }
 
-/// With this as its home, `keel` is the owner of the first project.
+/// With this as its home, `keel` is the owner of the first project. It holds `administrator.key` too.
 fn owner_profile(plan: &Plan, folder: &RunFolder, site: usize) -> Result<Profile> {
     let owner = &plan.people.projects[0].owner;
-    Ok(Profile::create(folder.profile(), &plan.directory.founding, owner, SiteId(site as u16))?)
+    let profile = Profile::create(folder.profile(), &plan.directory.founding, owner, SiteId(site as u16))?;
+    let seed = Hash(plan.setup.administrator().seed());
+    fs::write(profile.folder().join("administrator.key"), seed.to_string())?;
+    Ok(profile)
 }
 
 /// Runs `work` on this thread. A signal drops it, which ends its servers and removes its namespaces.
