@@ -65,3 +65,22 @@ def test_another_gateway_knows_a_retry_too(user, bucket):
     with gateway(user) as (other,):
         assert put(other, "mine", 2) == 200
         assert put(other, "a rival's", 2) == 412
+
+
+def test_a_first_attempt_that_its_retry_overtook_applies_no_second_time(user, bucket):
+    def put(user, condition, call, attempt):
+        headers = condition | {"amz-sdk-invocation-id": call, "amz-sdk-request": f"attempt={attempt}"}
+        return user.request("PUT", f"/{bucket.name}/lock", headers, b"mine")[0]
+
+    with gateway(user) as (other,):
+        # Each time the condition holds again by when the first attempt arrives.
+        assert put(other, {"If-None-Match": "*"}, "take", 2) == 200
+        assert user.request("DELETE", f"/{bucket.name}/lock")[0] == 204
+        assert put(user, {"If-None-Match": "*"}, "take", 1) == 200
+        assert user.request("GET", f"/{bucket.name}/lock")[0] == 404
+
+        assert user.request("PUT", f"/{bucket.name}/lock", body=b"theirs")[0] == 200
+        assert put(other, {"If-Match": "*"}, "replace", 2) == 200
+        assert user.request("PUT", f"/{bucket.name}/lock", body=b"newer")[0] == 200
+        assert put(user, {"If-Match": "*"}, "replace", 1) == 200
+        assert user.request("GET", f"/{bucket.name}/lock")[2] == b"newer"

@@ -4,9 +4,11 @@
 //!   conditioned on that version's number.
 //! - A write is labelled with a token made from the SDK's id for the call. A retry looks for that token in
 //!   the file's history, so it finds its success even through another gateway.
+//! - A first attempt with a condition looks too, since its retry may have overtaken it. Each attempt names the
+//!   version that it looked back from, so the ring lets only one of them through.
 //! - Nothing is answered without a certified outcome.
 
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use http::HeaderMap;
 use keel_client::{Certified, Error, Pick, Prepared, Recency, Staged};
@@ -28,6 +30,9 @@ pub(super) const TOKEN: &str = "s3.token";
 /// How far back a retry looks. SDKs give up much sooner.
 const RETRIES_END: Duration = Duration::from_secs(3600);
 
+/// How far an SDK's clock, or ours, may be ahead of the ring's.
+const CLOCK_ERROR: Duration = Duration::from_secs(60);
+
 #[derive(Clone)]
 pub enum Change {
     Save(Staged),
@@ -43,6 +48,8 @@ pub struct Attempt {
     /// The same each time, if the SDK gives us the means.
     token: Option<Hash>,
     is_first: bool,
+    /// When it was signed, by the SDK's clock.
+    sent: Option<Time>,
 }
 
 pub struct Written {
@@ -67,18 +74,34 @@ impl Attempt {
         Self {
             token: text("amz-sdk-invocation-id").map(|id| Hash::of("keel/s3/call/1", &(id, what))),
             is_first,
+            sent: text("x-amz-date").and_then(parse_date),
         }
     }
 
     /// For a call that has an id of its own.
     pub fn named(name: &str) -> Self {
-        Self { token: Some(Hash::of("keel/s3/named/1", name)), is_first: false }
+        Self { token: Some(Hash::of("keel/s3/named/1", name)), is_first: false, sent: None }
     }
 
     /// Whether it may be one, and can be known for one.
     pub fn is_retry(self) -> bool {
         self.token.is_some() && !self.is_first
     }
+
+    /// No other attempt of this call made a version before then.
+    fn horizon(self) -> Time {
+        let now = keel_net::now();
+        self.sent.filter(|_| self.is_first).map_or(now - RETRIES_END, |sent| sent.min(now) - CLOCK_ERROR)
+    }
+}
+
+/// Of the form `20270101T063000Z`.
+fn parse_date(text: &str) -> Option<Time> {
+    let [year, month, day_and_hour, minute, rest] =
+        [0..4, 4..6, 6..11, 11..13, 13..16].map(|at| text.get(at));
+    let date =
+        humantime::parse_rfc3339(&format!("{}-{}-{}:{}:{}", year?, month?, day_and_hour?, minute?, rest?));
+    Some(Time(0) + date.ok()?.duration_since(UNIX_EPOCH).ok()?)
 }
 
 pub(super) fn contended() -> Failure {
@@ -152,13 +175,13 @@ impl Bucket<'_> {
         if let Some((number, time)) = self.settle(call).await? {
             return Ok((Some(number), time));
         }
-        let mut guess = if is_retry { None } else { self.guess(key, conditions).await? };
+        let mut guess = if is_retry { None } else { self.guess(key, conditions, attempt).await };
         for _ in 0..ROUNDS {
             let condition = match guess.take() {
                 Some(condition) => condition,
                 None => {
                     let latest = self.user.stat(key, Pick::Latest, Recency::Fresh).await?.value;
-                    if is_retry && let Some(made) = self.made_by(key, latest.clone(), attempt).await? {
+                    if let Some(made) = self.made_by(key, latest.clone(), attempt).await? {
                         return Ok((Some(made.number), made.time));
                     }
                     conditions.admit(latest.as_ref())?;
@@ -190,18 +213,18 @@ impl Bucket<'_> {
     }
 
     /// A condition for the ring that implies these, found without the wait of a fresh read.
-    async fn guess(&self, key: &Key, conditions: &Conditions) -> Result<Option<Condition>> {
+    async fn guess(&self, key: &Key, conditions: &Conditions, attempt: Attempt) -> Option<Condition> {
         if conditions.is_none() {
-            return Ok(Some(Condition::Always));
+            return Some(Condition::Always);
         }
-        if conditions.is_absence() {
-            return Ok(Some(Condition::Absent));
+        if conditions.is_absence() && attempt.token.is_none() {
+            return Some(Condition::Absent);
         }
         // A denial that is not fresh may be from before the project was shared.
-        let Ok(latest) = self.user.stat(key, Pick::Latest, Recency::NEVER_BACKWARD).await else {
-            return Ok(None);
-        };
-        Ok(conditions.admit(latest.as_ref()).ok().map(|()| following(latest.as_ref())))
+        let latest = self.user.stat(key, Pick::Latest, Recency::NEVER_BACKWARD).await.ok()?.value;
+        conditions.admit(latest.as_ref()).ok()?;
+        let condition = following(latest.as_ref());
+        self.made_by(key, latest, attempt).await.ok()?.is_none().then_some(condition)
     }
 
     pub(super) fn sign(
@@ -230,7 +253,7 @@ impl Bucket<'_> {
 
     async fn made_by(&self, key: &Key, latest: Option<Version>, attempt: Attempt) -> Result<Option<Version>> {
         let (Some(latest), Some(token)) = (latest, attempt.token.map(label)) else { return Ok(None) };
-        let (mut history, oldest) = (self.history(key, latest), keel_net::now() - RETRIES_END);
+        let (mut history, oldest) = (self.history(key, latest), attempt.horizon());
         while let Some(version) = history.next().await?.filter(|version| version.time >= oldest) {
             let is_labelled = version.metadata.get(TOKEN).is_some_and(|label| **label == *token.as_bytes());
             if is_labelled && version.author == self.user.key() {
