@@ -20,6 +20,10 @@ pub fn run(args: &Args) -> anyhow::Result<ExitCode> {
     if args.exit_with_parent {
         keel_server::exit_with_parent();
     }
+    if args.folder.is_absolute() {
+        // The index needs a working directory, and this one may be deleted.
+        std::env::set_current_dir("/")?;
+    }
     let server = Server::start(&Folder::new(&args.folder), Hooks::default())?;
     server.stop_on_sigterm();
     Err(server.wait().into())

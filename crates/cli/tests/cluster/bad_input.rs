@@ -1,9 +1,9 @@
 //! Bad input gets a clear error, crashes no other node, and loses nothing.
 
 use std::fs;
-use std::io::{Read, Write};
+use std::io::{BufRead, BufReader, Read, Write};
 use std::net::{TcpListener, TcpStream};
-use std::process::Command;
+use std::process::{Command, Stdio};
 
 use keel_proof::Hash;
 
@@ -30,6 +30,29 @@ fn a_folder_that_is_not_what_it_should_be_is_named() {
     fs::write(folder.path().join("founding.keel"), [0xff; 100]).unwrap();
     fails(&mut keel(&["serve", path]), 1, "founding.keel is not valid");
     fails(&mut keel(&["demo", "--dir", path]), 1, "is neither empty nor a demo's folder");
+}
+
+#[test]
+fn a_deleted_working_directory_is_not_taken_for_a_damaged_index() {
+    let cluster = Cluster::start();
+    cluster.kill(&[RING[0]]);
+    let homeless = |folder: &str| {
+        let mut command = Command::new("sh");
+        let script = format!(r#"mkdir gone && cd gone && rmdir ../gone && exec "$0" serve {folder}"#);
+        command.current_dir(cluster.server(RING[0])).args(["-c", &script, KEEL]);
+        command
+    };
+    fails(&mut homeless(".."), 1, "the working directory is gone");
+
+    let mut server = homeless(r#"--exit-with-parent "$OLDPWD""#)
+        .stdin(Stdio::piped())
+        .stderr(Stdio::piped())
+        .spawn()
+        .unwrap();
+    let mut log = BufReader::new(server.stderr.take().unwrap()).lines().map(Result::unwrap);
+    let first = log.find(|line| line.contains("damaged") || line.contains("is listening"));
+    server.wait().unwrap();
+    assert!(first.as_ref().is_some_and(|line| line.contains("is listening")), "{first:?}");
 }
 
 #[test]
