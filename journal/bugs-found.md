@@ -281,6 +281,34 @@ The storms had missed all of them, since no planned attack sends just these mess
 - **Fix.** The 512 blocks count from the lock when that is higher. A lock takes a quorum, so liars alone cannot move the limit.
 - **Test.** `saves_resume_however_far_the_locks_have_run_past_the_certificates` in `crates/sim/tests/views.rs`.
 
+## An erased key stayed on disk
+
+- **Symptom.** Found by reading. A server that had "erased" its voting key still had the seed in its log's files.
+- **Cause.** Forgotten records stay in the live segment, and old segments are kept for reuse.
+- **Fix.** `Shred` closes the segment, and removes every file that held an earlier record once it is forgotten.
+- **Test.** `no_disk_keeps_a_key_of_the_catalogs_last_epoch` in `crates/sim/tests/keys.rs` searches the files' bytes.
+
+## Retired administrators could take over any ring
+
+- **Symptom.** Found by reading. With no server's help, their recovery was taken by the catalog, and so by every client.
+- **Cause.** A mandate was checked against the chain of changes that it brought itself.
+- **Fix.** See [keys-that-are-stolen-later.md](keys-that-are-stolen-later.md).
+- **Test.** `retired_administrators_cannot_recover_a_ring`, in the same file.
+
+## A conditional S3 write could apply twice
+
+- **Symptom.** Found by reading. A slow first attempt applied after its retry had, if its condition held again by then.
+- **Cause.** Only retries looked for their call in the object's history.
+- **Fix.** A first attempt with a condition looks too, as far back as when it was signed.
+- **Test.** `test_a_first_attempt_that_its_retry_overtook_applies_no_second_time` in `crates/s3/tests/test_conditions.py`.
+
+## A deleted working directory cost a server its index
+
+- **Symptom.** The server panicked as it started.
+- **Cause.** The index's library panics without a working directory. We took that for damage, and set a sound index aside.
+- **Fix.** `keel serve` leaves its working directory if it was given an absolute path. Otherwise it stops, and says why.
+- **Test.** `a_deleted_working_directory_is_not_taken_for_a_damaged_index` in `crates/cli/tests/cluster/bad_input.rs`.
+
 ## Colluders turned themselves in
 
 **Symptom.** The lab's test in which f+1 members fork a ring failed every time: there was no fork. **Cause.** Members had

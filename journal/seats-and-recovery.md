@@ -17,7 +17,7 @@ mandate opens a few keys and not a list of a thousand servers.
 
 The weakness is that a chain cannot show that it is the newest. Servers refuse a mandate that leaves out the
 administrators they know from the catalog, but a client checks an old recovery by the keys of its time. So
-retired administrators' keys must be destroyed, not merely rotated out.
+each epoch now names the administrators that it knows of: see [keys-that-are-stolen-later.md](keys-that-are-stolen-later.md).
 
 ## The joiner asks for its own seat
 
@@ -79,8 +79,8 @@ A client asks before it first uses a ring and hourly after that, and a secondary
 asks when an operation is 2 s late, which is how it finds a ring whose members have all changed. The record lists the
 ring's recoveries too, or a client that starts there could not tell that it had seen more than one kept.
 
-Not done: the design gives the catalog's members keys of their own, erased with each epoch. They have one key for all
-their rings. An invitation carries the catalog's successions, so at least a new user starts from the present.
+The catalog's own members have [keys that are erased with each epoch](keys-that-are-stolen-later.md). An invitation carries
+the catalog's successions, so a new user starts from the present.
 
 ## What it costs
 

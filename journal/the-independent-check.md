@@ -75,7 +75,7 @@ tested only in namespaces.
 Both are in [bugs-found.md](bugs-found.md): "A large save sat idle for up to 20 s after a power cut", and "One liar could keep a
 large save out for good". `quiet.toml` alone has no file of more than one chunk, and so shows neither.
 
-Still open: the panic in a deleted working folder, which is in the index's library; and a `keel cp` of 2.5 MB that took 6.3 s
+The panic in a deleted working folder is mended since. Still open: a `keel cp` of 2.5 MB that took 6.3 s
 when its nearest member lied. Each command starts afresh, so it may pay for that liar every time.
 
 ## Repeated on the final code
@@ -120,3 +120,7 @@ killing its processes. No machine was destroyed.
 The simulator's `kept` check was changed once more, to judge a save by the epoch that ordered it. A second reader found that looser
 for saves that are told of after a handover, and rightly so, and the new `hand_on` check stricter. On their advice it runs before the
 audit. Scripted scenarios get only the looser check.
+
+Since then the exemption in `kept` covers only versions that the project's limits could have dropped by that time, a new check
+holds every answer of *gone* to the same rule, and a fifth of the storms run under such limits. It is exact for limits by count. For
+limits by age it must allow 18 s for wrong clocks, so in a storm it seldom binds.

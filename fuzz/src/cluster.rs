@@ -59,7 +59,7 @@ fn founding() -> Founding {
         administrators: Administrators { keys: [key(USER).public()].into(), threshold: 1 },
         sites: (0..4).map(site).collect(),
         servers: (0..4).map(server).collect(),
-        voting: (0..4).map(|n| (server(n).id, key(n).public())).collect(),
+        voting: (0..4).map(|n| (server(n).id, VotingKeys::make(|_| key(n)).public())).collect(),
     };
     layout.found().expect("four sites make a cluster")
 }
@@ -90,8 +90,13 @@ impl Cluster {
         ring.tip = ring.execute(&steps[2..].iter().cloned().chain(files).collect::<Vec<_>>()).1;
         steps.push((3, file(0), Op::Rekey { epoch: Epoch(0), voting: key(6).public() }));
 
-        let list =
-            |delimiter| Query::List { prefix: Key::new(id, ""), from: "0/3".into(), delimiter, deleted: false, limit: 20 };
+        let list = |delimiter| Query::List {
+            prefix: Key::new(id, ""),
+            from: "0/3".into(),
+            delimiter,
+            deleted: false,
+            limit: 20,
+        };
         let queries = vec![
             Query::Latest(file(7)),
             Query::Version(file(1), VersionNumber(1)),

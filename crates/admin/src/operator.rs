@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use keel_proof::catalog::in_runs;
 use keel_proof::{Command, Directory, Epoch, Mandate, Op, Order, RingId, SecretKey, ServerId, Verifier};
@@ -9,6 +10,9 @@ use keel_wire::admin::{Instruction, Report};
 use keel_wire::reply::Reply;
 
 use crate::{Error, Heard, Line, Question, RingSurvey};
+
+/// An idle ring certifies a head about once a second.
+const EPOCH_BEGINS: Duration = Duration::from_secs(5);
 
 /// The administrators' signatures, however they are gathered.
 pub trait Authority: Sync {
@@ -61,7 +65,9 @@ impl<L: Line> Operator<L> {
         let Directory { cluster, founding, rotations, .. } = &*self.directory;
         let mandate =
             Mandate { charter: founding.charter(), rotations: rotations.values().cloned().collect(), order };
-        self.verifier.mandate(*cluster, &mandate).map_err(|why| Error::Signing(why.to_string()))?;
+        self.verifier
+            .mandate(*cluster, self.directory.appointment(), &mandate)
+            .map_err(|why| Error::Signing(why.to_string()))?;
         Ok(mandate)
     }
 
@@ -102,6 +108,24 @@ impl<L: Line> Operator<L> {
             }
         }
         Ok(())
+    }
+
+    /// Announces each ring once it has begun to work under the catalog's administrators, or after a short wait.
+    pub async fn announce_appointment(&self) -> Result<(), Error> {
+        let patience = self.line.now() + EPOCH_BEGINS;
+        loop {
+            let survey = self.survey().await;
+            let appointment = survey.rings[&RingId::CATALOG].committee().appointment;
+            let ready =
+                |ring: &&RingSurvey| ring.has_certified() && ring.committee().appointment == appointment;
+            if survey.rings.values().all(|ring| ready(&ring)) || self.line.now() > patience {
+                for ring in survey.rings.values().filter(ready) {
+                    self.announce(ring).await?;
+                }
+                return Ok(());
+            }
+            self.line.pause(EPOCH_BEGINS / 20).await;
+        }
     }
 
     /// As of when this operator read the catalog.

@@ -70,6 +70,17 @@ impl Operator<Remote> {
         Ok(Invite { roster, catalog, site: client.site(), ticket: ticket.seed() })
     }
 
+    /// Takes the retired administrators' say away in every ring. Gives the rings that did not answer. It is
+    /// complete once their new epochs are announced.
+    pub async fn spread_appointment(&self) -> Result<Vec<(RingId, keel_client::Error)>, Error> {
+        let (user, directory) = (self.user(), self.user().client().directory());
+        user.appoint(&directory.rings[&RingId::CATALOG].range).await?;
+        let rings = directory.rings.values().filter(|founded| founded.ring != RingId::CATALOG);
+        let told = rings
+            .map(async |founded| user.appoint(&founded.range).await.err().map(|error| (founded.ring, error)));
+        Ok(join_all(told).await.into_iter().flatten().collect())
+    }
+
     /// Brings a published revocation into every ring, which is when it takes effect there. Gives the rings
     /// that did not take it.
     pub async fn spread_revocation(

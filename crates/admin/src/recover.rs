@@ -95,8 +95,13 @@ impl<L: Line> Operator<L> {
             .for_each(|gone| planner.unseat(ring, gone));
         // With too few sites left, the ring goes on with a smaller f.
         planner.grow(ring, old.members.len());
-        let members = planner.sitters(ring).into_iter().map(|it| it.voting_with(survey.voting[&it.server]));
-        let next = Committee { members: members.collect(), ..old.successor(View(0)) };
+        let members =
+            planner.sitters(ring).into_iter().map(|it| it.voting_with(survey.voting[&it.server].of(ring)));
+        let next = Committee {
+            members: members.collect(),
+            appointment: self.directory.appointment().or(old.appointment),
+            ..old.successor(View(0))
+        };
         next.check_shape().map_err(|_| Error::TooFewSites(ring))?;
         Ok(Recovery { found: found.clone(), survivors, next })
     }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use keel_proof::{
-    Certificate, Committee, Epoch, Evidence, Lineage, Member, PublicKey, Quorum, RingId, ServerId,
+    Certificate, Committee, Epoch, Evidence, Lineage, Member, PublicKey, Quorum, RingId, ServerId, VotingKeys,
 };
 use keel_proof::{Succession, Verified, Verifier, View};
 use keel_wire::admin::{Activity, Doubt, Holdings, Report, SeatReport, Stocktaking};
@@ -14,8 +14,8 @@ use keel_wire::reply::Reply;
 use crate::{Line, Operator, Question};
 
 pub struct Survey {
-    /// The primaries that answered, and the voting key that each says it has.
-    pub voting: BTreeMap<ServerId, PublicKey>,
+    /// The primaries that answered, and the voting keys that each would bring to a new epoch.
+    pub voting: BTreeMap<ServerId, VotingKeys>,
     pub rings: BTreeMap<RingId, RingSurvey>,
     /// What each primary says of the others.
     pub doubts: BTreeMap<ServerId, Vec<Doubt>>,
@@ -97,10 +97,10 @@ impl<L: Line> Operator<L> {
         let (ring, verifier) = (known.committee().ring, &self.verifier);
         let said = || {
             reports.iter().filter_map(|(server, report)| {
-                Some((*server, report.voting, report.seats.iter().find(|seat| seat.ring == ring)?))
+                Some((*server, report.seats.iter().find(|seat| seat.ring == ring)?))
             })
         };
-        let shown = said().map(|(.., seat)| {
+        let shown = said().map(|(_, seat)| {
             let mut lineage = known.clone();
             _ = lineage.extend(verifier, &seat.successions);
             lineage
@@ -113,13 +113,11 @@ impl<L: Line> Operator<L> {
         let best = shown.max_by_key(|lineage| (borne_out(lineage), lineage.committee().epoch));
         let lineage = best.unwrap_or_else(|| known.clone());
         let evidence = said()
-            .flat_map(|(.., seat)| &seat.evidence)
+            .flat_map(|(_, seat)| &seat.evidence)
             .filter_map(|proof| verifier.evidence(&lineage, proof.clone()).ok());
         RingSurvey {
             evidence: evidence.map(|proof| (proof.culprit, proof)).collect(),
-            seats: said()
-                .map(|(server, voting, seat)| (server, Seat::new(verifier, &lineage, voting, seat)))
-                .collect(),
+            seats: said().map(|(server, seat)| (server, Seat::new(verifier, &lineage, seat))).collect(),
             lineage,
         }
     }
@@ -189,14 +187,14 @@ impl RingSurvey {
 }
 
 impl Seat {
-    fn new(verifier: &Verifier, lineage: &Lineage, voting: PublicKey, report: &SeatReport) -> Self {
+    fn new(verifier: &Verifier, lineage: &Lineage, report: &SeatReport) -> Self {
         let certificate = |certificate: Certificate| {
             verifier.certificate(lineage.committee_at(certificate.head.epoch)?, certificate).ok()
         };
         Self {
             certificate: report.certificate.clone().and_then(certificate),
             kept: report.kept.clone().and_then(|kept| verifier.quorum(lineage.committee(), kept).ok()),
-            voting,
+            voting: report.voting,
             epoch: Epoch(report.successions.len() as u64),
             view: report.view,
             activity: report.activity,

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use keel_machine::{Action, Context, Event, Input, Notice, Part, Snapshot};
+use keel_machine::{Action, Context, Event, Input, Notice, Part, Snapshot, Write};
 use keel_proof::{Block, Claim, Committee, RingId, Seal, ServerId};
 use keel_wire::Message;
 use keel_wire::ring::{ToMember, ToRing};
@@ -43,7 +43,11 @@ impl Insider {
 
     pub fn watch_action(&mut self, action: &Action) {
         match action {
-            Action::Sign(key, _) => drop(self.adversary.keys().insert(key.public(), key.clone())),
+            Action::Write(Write::Record(record)) => {
+                for key in keel_ring::keys_in(record).into_iter().flat_map(|it| [it.rings, it.catalog]) {
+                    self.adversary.keys().insert(key.public(), key);
+                }
+            }
             Action::Tell(_, Event::Certified { snapshot, .. }) => self.keep(snapshot),
             Action::Checkpoint(_, snapshots) => snapshots.iter().for_each(|snapshot| self.keep(snapshot)),
             Action::Notice(Notice::View { ring, leader, .. }) => {

@@ -38,6 +38,8 @@ pub enum Write {
     Mark,
     /// The records before the latest mark are no longer needed. They may still be recovered.
     Forget,
+    /// The records so far hold a key that was given up. Once they are forgotten, no file may keep them.
+    Shred,
     /// Content to keep for good. The writer has checked its hash.
     Chunk(ChunkId, Blob),
     /// A kept chunk may not be discarded until a head stamped later than the end of its leases.

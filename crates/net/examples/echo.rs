@@ -91,7 +91,7 @@ fn directory(identity: &SecretKey, address: String) -> Directory {
         let identity = if number == 0 { identity.public() } else { random_key().public() };
         sites.push(Site { id: site, name: name.clone(), round_trips_ms: Vec::new() });
         servers.push(Server { id, name, site, role: Role::Primary, address: address.clone(), identity });
-        voting.insert(id, random_key().public());
+        voting.insert(id, keel_proof::VotingKeys::make(|_| random_key()).public());
     }
     let administrators = Administrators { keys: [identity.public()].into(), threshold: 1 };
     let founding =

@@ -60,7 +60,9 @@ impl Cluster {
             administrators: Administrators { keys: [random_key().public()].into(), threshold: 1 },
             sites: (0..4).map(site).collect(),
             servers: (0..4).map(server).collect(),
-            voting: (0..4).map(|id| (ServerId(id), random_key().public())).collect(),
+            voting: (0..4)
+                .map(|id| (ServerId(id), keel_proof::VotingKeys::make(|_| random_key()).public()))
+                .collect(),
         };
         (Self { directory: Arc::new(Directory::new(layout.found().unwrap()).unwrap()), keys }, listener)
     }

@@ -85,7 +85,7 @@ impl Ring {
             let voting = key(n).public();
             Member { server: ServerId(n.into()), site: SiteId(n.into()), identity: voting, voting }
         };
-        let ring = RingPlan { ring: RingId(1), members: (0..4).map(member).collect() }
+        let ring = RingPlan { ring: RingId(1), appointment: None, members: (0..4).map(member).collect() }
             .committee(ClusterId::default());
         let head = Head {
             cluster: ring.cluster,

@@ -145,7 +145,7 @@ impl Record {
             Self::Site(site) => key(format!("{LAYOUT}sites/{}", site.id)),
             Self::Server(Server { id, .. }) | Self::Departure(id) => key(format!("{LAYOUT}servers/{id}")),
             Self::Announcement(announcement) => announcement_key(announcement.committee.ring),
-            Self::Rotation { generation, .. } => key(format!("{LAYOUT}rotations/{generation}")),
+            Self::Rotation { generation, .. } => rotation_key(*generation),
             Self::Invitation(invitation) => invitation_key(&invitation.ticket),
             Self::Ring(plan) => ring_key(plan.ring),
             Self::User(user) => user_key(&user.key),
@@ -164,6 +164,10 @@ impl Record {
 
 pub fn administrators_key() -> Key {
     key(format!("{LAYOUT}administrators"))
+}
+
+pub fn rotation_key(generation: u64) -> Key {
+    key(format!("{LAYOUT}rotations/{generation}"))
 }
 
 pub fn ring_key(ring: RingId) -> Key {

@@ -6,7 +6,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::limits::RING_MEMBERS;
 use crate::{
-    Claim, ClusterId, Epoch, Hash, Invalid, ProjectId, PublicKey, RingId, ServerId, SiteId, Statement, View,
+    Claim, ClusterId, Epoch, Hash, Invalid, ProjectId, PublicKey, RingId, SecretKey, ServerId, SiteId,
+    Statement, View,
 };
 
 /// A file's full name. Keys order by project, then by the bytes of the path.
@@ -33,6 +34,13 @@ pub struct Member {
     pub voting: PublicKey,
 }
 
+/// The keys that a primary brings to a seat. The catalog has one of its own, which serves for one epoch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct VotingKeys<K = PublicKey> {
+    pub rings: K,
+    pub catalog: K,
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Committee {
     pub cluster: ClusterId,
@@ -43,6 +51,9 @@ pub struct Committee {
     pub first_view: View,
     /// After a recovery, the head that this epoch builds on. Otherwise it builds on a handover.
     pub recovered_from: Option<Hash>,
+    /// The digest of the order that appointed the administrators, or `None` under the founders. Those whom
+    /// that order replaced have no say in this epoch.
+    pub appointment: Option<Hash>,
     /// The home member first, and then the order in which the others lead.
     pub members: Vec<Member>,
 }
@@ -88,6 +99,23 @@ impl KeyRange {
     /// Whether all of them are.
     pub fn encloses(&self, project: ProjectId) -> bool {
         self.start <= Key::new(project, "") && project < self.end.project
+    }
+}
+
+impl VotingKeys {
+    pub fn of(&self, ring: RingId) -> PublicKey {
+        if ring == RingId::CATALOG { self.catalog } else { self.rings }
+    }
+}
+
+impl VotingKeys<SecretKey> {
+    /// Neither key may follow from the other, since they are erased at different times.
+    pub fn make(mut key_for: impl FnMut(&'static str) -> SecretKey) -> Self {
+        Self { rings: key_for("voting"), catalog: key_for("catalog") }
+    }
+
+    pub fn public(&self) -> VotingKeys {
+        VotingKeys { rings: self.rings.public(), catalog: self.catalog.public() }
     }
 }
 

@@ -7,7 +7,7 @@ use std::time::Duration;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::catalog::{Announcement, Record};
-use crate::{Administrators, ClusterId, Committee, Document, Founding, Invalid, Key, Lineage, Order};
+use crate::{Administrators, ClusterId, Committee, Document, Founding, Hash, Invalid, Key, Lineage, Order};
 use crate::{RingId, Role, Server, ServerId, Site, SiteId, Succession, Verifier};
 
 /// Assumed between sites whose round trip nobody configured.
@@ -105,6 +105,11 @@ impl Directory {
             Record::User(_) | Record::Project(_) | Record::Invitation(_) => return,
         }
         self.amendments.insert(record.key(), record);
+    }
+
+    /// What each ring's [`Committee::appointment`] should be.
+    pub fn appointment(&self) -> Option<Hash> {
+        self.rotations.values().last().map(Order::digest)
     }
 
     pub fn roster(&self) -> Roster {

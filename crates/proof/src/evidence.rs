@@ -1,36 +1,47 @@
-//! Proof that a member lied: its signatures on two heads, in one phase at one position.
+//! Proof that a member lied: its signatures on two claims that no honest member makes both of.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{
-    Ballot, Claim, Epoch, Hash, Invalid, Lineage, Phase, Position, RingId, Seal, ServerId, Verified, Verifier,
-};
+use crate::{Claim, Epoch, Invalid, Lineage, Phase, RingId, Seal, ServerId, Verified, Verifier};
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Evidence {
     pub ring: RingId,
     pub epoch: Epoch,
     pub culprit: ServerId,
-    pub phase: Phase,
-    pub position: Position,
-    pub votes: [(Hash, Seal); 2],
+    /// A vote, and then what belies it.
+    pub claims: [(Claim, Seal); 2],
+}
+
+impl Claim {
+    /// A fork within a view takes votes for two heads. One across views takes a view change that hides a commit.
+    pub fn is_belied_by(&self, other: &Self) -> bool {
+        match (*self, *other) {
+            (Self::Vote(phase, one), Self::Vote(same, other)) => {
+                (phase, one.position) == (same, other.position) && one.head != other.head
+            }
+            (Self::Vote(Phase::Commit, committed), Self::ViewChange { view, lock }) => {
+                committed.position.view < view && lock.map(|lock| lock.position) < Some(committed.position)
+            }
+            _ => false,
+        }
+    }
 }
 
 impl Verifier {
     pub fn evidence(&self, lineage: &Lineage, evidence: Evidence) -> Result<Verified<Evidence>, Invalid> {
-        let Evidence { ring, epoch, culprit, phase, position, ref votes } = evidence;
+        let Evidence { ring, epoch, culprit, ref claims } = evidence;
         let newest = lineage.committee();
         let committee =
             lineage.committee_at(epoch).ok_or(Invalid::Epoch { expected: newest.epoch, found: epoch })?;
         if ring != committee.ring {
             return Err(Invalid::Ring { expected: committee.ring, found: ring });
         }
-        if votes[0].0 == votes[1].0 {
-            return Err(Invalid::Malformed("the two votes agree"));
+        if !claims[0].0.is_belied_by(&claims[1].0) {
+            return Err(Invalid::Malformed("the two claims agree"));
         }
-        for (head, seal) in votes {
-            let statement = committee.statement(Claim::Vote(phase, Ballot { position, head: *head }));
-            self.seal(&committee.member(culprit)?.voting, &statement, seal)?;
+        for (claim, seal) in claims {
+            self.seal(&committee.member(culprit)?.voting, &committee.statement(*claim), seal)?;
         }
         Ok(Verified(evidence))
     }

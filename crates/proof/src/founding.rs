@@ -47,6 +47,8 @@ pub enum Role {
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct RingPlan {
     pub ring: RingId,
+    /// As in [`Committee::appointment`].
+    pub appointment: Option<Hash>,
     pub members: Vec<Member>,
 }
 
@@ -69,6 +71,7 @@ impl RingPlan {
             range: KeyRange::born_in(self.ring),
             first_view: View(0),
             recovered_from: None,
+            appointment: self.appointment,
             members: self.members.clone(),
         }
     }

@@ -7,8 +7,8 @@
 
 use std::collections::BTreeMap;
 
-use crate::{Administrators, Directory, Founding, Invalid, Member, PublicKey, RingId, RingPlan};
-use crate::{Role, Server, ServerId, Site, SiteId, Time};
+use crate::{Administrators, Directory, Founding, Invalid, Member, RingId, RingPlan};
+use crate::{Role, Server, ServerId, Site, SiteId, Time, VotingKeys};
 
 /// A larger f would cost every save more round trips than it buys.
 const MOST_FAULTS: usize = 2;
@@ -20,8 +20,8 @@ pub struct Layout {
     pub administrators: Administrators,
     pub sites: Vec<Site>,
     pub servers: Vec<Server>,
-    /// The first voting key of each primary.
-    pub voting: BTreeMap<ServerId, PublicKey>,
+    /// The first voting keys of each primary.
+    pub voting: BTreeMap<ServerId, VotingKeys>,
 }
 
 /// The primaries of each site that has any.
@@ -41,12 +41,16 @@ impl Layout {
         let central = primaries.keys().copied().min_by_key(reach).expect("there are four sites");
 
         let mut rings = vec![self.seat(&primaries, central, most_faults, 0)];
+        rings[0].iter_mut().for_each(|member| member.voting = self.voting[&member.server].catalog);
         for &home in primaries.keys() {
             for faults in 1..=most_faults {
                 rings.extend((0..groups).map(|group| self.seat(&primaries, home, faults, group)));
             }
         }
-        let rings = (0..).zip(rings).map(|(id, members)| RingPlan { ring: RingId(id), members }).collect();
+        let rings = (0..)
+            .zip(rings)
+            .map(|(id, members)| RingPlan { ring: RingId(id), appointment: None, members })
+            .collect();
         let Self { name, time, administrators, sites, servers, .. } = self;
         let founding = Founding { name, time, administrators, sites, servers, rings };
         Directory::new(founding.clone())?;
@@ -64,8 +68,11 @@ impl Layout {
                 return Err(Invalid::Malformed("a server is at a site that is not listed"));
             }
             if server.role == Role::Primary {
-                let voting =
-                    *self.voting.get(&server.id).ok_or(Invalid::Malformed("a primary has no voting key"))?;
+                let voting = self
+                    .voting
+                    .get(&server.id)
+                    .ok_or(Invalid::Malformed("a primary has no voting key"))?
+                    .rings;
                 let member =
                     Member { server: server.id, site: server.site, identity: server.identity, voting };
                 primaries.entry(server.site).or_default().push(member);
@@ -114,7 +121,11 @@ mod tests {
             administrators: Administrators { keys: [key("administrator", 0)].into(), threshold: 1 },
             sites: (0..sites).map(site).collect(),
             servers: ids.clone().map(server).collect(),
-            voting: ids.map(|id| (ServerId(id), key("voting", id))).collect(),
+            voting: ids
+                .map(|id| {
+                    (ServerId(id), VotingKeys { rings: key("voting", id), catalog: key("catalog", id) })
+                })
+                .collect(),
         }
     }
 

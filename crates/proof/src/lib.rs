@@ -42,7 +42,7 @@ mod version;
 mod voucher;
 
 pub use blob::Blob;
-pub use committee::{Committee, Key, KeyRange, Member};
+pub use committee::{Committee, Key, KeyRange, Member, VotingKeys};
 pub use directory::{Directory, Roster};
 pub use document::{Document, Unreadable};
 pub use evidence::Evidence;

@@ -39,5 +39,8 @@ pub const OUTCOME_RETENTION: Duration = Duration::from_secs(300);
 /// A member votes only for a head stamped within this much of its own clock.
 pub const CLOCK_TOLERANCE: Duration = Duration::from_secs(3);
 
+/// How many epochs ahead a member of the catalog names its keys.
+pub const KEYS_AHEAD: usize = 8;
+
 /// f = 3. Eight sites allow f = 2.
 pub const RING_MEMBERS: usize = 10;

@@ -199,7 +199,8 @@ impl Verifier {
                 successors.as_slice()
             }
             Succession::Recovery(mandate) => {
-                let (last, next) = recovery(self.mandate(current.cluster, mandate)?.into_inner())?;
+                let (last, next) =
+                    recovery(self.mandate(current.cluster, current.appointment, mandate)?.into_inner())?;
                 // An offshoot that has certified nothing goes on from a head of its parent.
                 if (last.ring.founded(), next.cluster, &next.range)
                     != (current.ring.founded(), current.cluster, &current.range)

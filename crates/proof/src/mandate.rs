@@ -2,11 +2,16 @@
 //!
 //! A cluster's id commits to its founding administrators. A mandate opens that commitment, and then
 //! shows each change of administrators since. So it can be checked knowing only the id.
+//!
+//! ⚠ A chain cannot show that it is the newest. So each epoch of a ring names the change that it knows of, and a
+//! mandate must pass through that one.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::catalog::Record;
-use crate::{Administrators, ClusterId, Command, Hash, Invalid, Order, Seating, Verified, Verifier};
+use crate::{
+    Administrators, ClusterId, Command, Hash, Invalid, Order, Seating, Verified, Verifier, VersionNumber,
+};
 
 /// The founding document, with all but the administrators reduced to a hash.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -33,36 +38,53 @@ impl Mandate {
     pub fn seating(&self) -> Option<&Seating> {
         if let Command::Seat(seating) = &self.order.command { Some(seating) } else { None }
     }
-
-    /// Each set of administrators that it names, the founders first. The last one signed the order.
-    pub fn generations(&self) -> impl Iterator<Item = &Administrators> {
-        std::iter::once(&self.charter.administrators).chain(self.rotations.iter().filter_map(appointed))
-    }
 }
 
-fn appointed(rotation: &Order) -> Option<&Administrators> {
+/// The administrators whom an order appoints, with the version of the record that it replaces.
+fn appointed(rotation: &Order) -> Option<(VersionNumber, &Administrators)> {
     let Command::Publish(records) = &rotation.command else { return None };
-    records.iter().find_map(|(_, record)| match record {
-        Record::Administrators(administrators) => Some(administrators),
+    records.iter().find_map(|(replaces, record)| match record {
+        Record::Administrators(administrators) => Some((*replaces, administrators)),
         _ => None,
     })
 }
 
 impl Verifier {
+    /// `appointment` is the latest known, as in [`crate::Committee::appointment`].
     pub fn mandate<'a>(
         &self,
         cluster: ClusterId,
+        appointment: Option<Hash>,
         mandate: &'a Mandate,
     ) -> Result<Verified<&'a Command>, Invalid> {
         if mandate.charter.cluster() != cluster {
             return Err(Invalid::Cluster);
         }
-        let mut administrators = &mandate.charter.administrators;
-        for rotation in &mandate.rotations {
+        let signers =
+            self.rotations(cluster, &mandate.charter.administrators, appointment, &mandate.rotations)?;
+        self.order(cluster, &signers, &mandate.order)
+    }
+
+    /// The administrators that these changes lead to, from the founders and by way of `appointment`.
+    pub fn rotations<'a>(
+        &self,
+        cluster: ClusterId,
+        founders: &'a Administrators,
+        appointment: Option<Hash>,
+        rotations: &'a [Order],
+    ) -> Result<Verified<&'a Administrators>, Invalid> {
+        if appointment.is_some_and(|known| rotations.iter().all(|rotation| rotation.digest() != known)) {
+            return Err(Invalid::Malformed("these administrators have been replaced"));
+        }
+        let mut administrators = founders;
+        for (generation, rotation) in (1..).map(VersionNumber).zip(rotations) {
             self.order(cluster, administrators, rotation)?;
-            administrators = appointed(rotation).ok_or(Invalid::Malformed("a rotation appoints nobody"))?;
+            // Or an old change could be shown again, if its first signers were ever reappointed.
+            let next = appointed(rotation).filter(|(replaces, _)| *replaces == generation);
+            (_, administrators) =
+                next.ok_or(Invalid::Malformed("a change of administrators is out of place"))?;
             self.order(cluster, administrators, rotation)?;
         }
-        self.order(cluster, administrators, &mandate.order)
+        Ok(Verified(administrators))
     }
 }

@@ -80,6 +80,10 @@ pub enum Op {
     Close,
     /// A member asks, under its identity key, for the split that the administrators have ordered.
     Split(Box<Mandate>),
+    /// A member of the catalog names, under its identity key, its voting key and those that are to follow it.
+    NextKeys(Vec<PublicKey>),
+    /// Shows a ring every change of administrators, to end the epoch in which retired ones had a say. Anyone may.
+    Appoint(Vec<Order>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -10,6 +10,7 @@
 
 #![warn(clippy::disallowed_methods, clippy::iter_over_hash_type)]
 
+mod catalog_key;
 mod checkpoint;
 mod pace;
 mod primary;
@@ -21,4 +22,4 @@ mod throughput;
 mod veil;
 
 pub use primary::Primary;
-pub use record::first_record;
+pub use record::{first_record, keys_in};

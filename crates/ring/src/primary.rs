@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use keel_machine::{Action, Context, Event, Input, Instant, Machine, Notice, Now, Peer, Recovered, Write};
 use keel_proof::{Attestation, Claim, Hash, Receipt, RingId, Seal, SecretKey, ServerId};
-use keel_proof::{Epoch, Lineage, Succession};
+use keel_proof::{Epoch, Lineage, Succession, VotingKeys};
 use keel_wire::Message;
 use keel_wire::admin::{Doubt, Report};
 use keel_wire::reply::{Declined, Reply};
@@ -18,7 +18,7 @@ use crate::pace::Pace;
 use crate::record::{Record, SeatRecord};
 use crate::sealer::{Audience, Pledge, Sealer};
 use crate::seat::{Bequest, Seat};
-use crate::step::Step;
+use crate::step::{Step, keys_from};
 use crate::throughput::Throughput;
 
 /// How often the timers are looked at.
@@ -83,12 +83,16 @@ impl Primary {
                 Record::Seat(ring, record) => logs.entry(ring).or_default().push(record),
             }
         }
-        let key = SecretKey::from_seed(seed.unwrap_or(Hash::of("keel/voting-key/1", &context.entropy).0));
+        let logged = |VotingKeys { rings, catalog }| VotingKeys {
+            rings: SecretKey::from_seed(rings),
+            catalog: SecretKey::from_seed(catalog),
+        };
+        let keys = seed.map_or_else(|| keys_from(context.entropy), logged);
         let mut primary = Self {
             checkpoints: Checkpoints::new(now.instant, Hash::of("keel/phase", &context.entropy).0[0]),
             shared: Shared {
                 context,
-                sealer: Sealer::new(key),
+                sealer: Sealer::new(keys),
                 throughput: Throughput::default(),
                 pace: Pace::default(),
             },
@@ -297,8 +301,9 @@ impl Primary {
             return;
         }
         let step = &mut self.shared.step(now, out);
+        // The last run may have ended before it had erased one.
+        step.erase_old_keys();
         if self.key_is_new {
-            step.log_key();
             step.sealer.sync_key();
             step.rare(RingId::CATALOG, "started without a vote log");
         }
@@ -342,6 +347,9 @@ impl Machine for Primary {
         if self.next_tick <= now.instant {
             self.tick(now, out);
         }
+        for (pledge, seal) in self.shared.sealer.seal_in_catalog(&self.shared.context.verifier) {
+            self.on_sealed(now, pledge, seal, out);
+        }
         let step = &mut self.shared.step(now, out);
         for seat in self.seats.values_mut() {
             seat.poll(step);
@@ -358,7 +366,7 @@ impl Machine for Primary {
 
 fn report<'a>(step: &Step, seats: impl IntoIterator<Item = &'a Seat>, doubts: &[Doubt]) -> Reply {
     let seats = seats.into_iter().map(|seat| seat.report(step)).collect();
-    Reply::Report(Box::new(Report { voting: step.sealer.key().public(), seats, doubts: doubts.to_vec() }))
+    Reply::Report(Box::new(Report { voting: step.sealer.offer(), seats, doubts: doubts.to_vec() }))
 }
 
 fn open_seat<'a>(

@@ -4,12 +4,12 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use keel_proof::{Blob, Block, Epoch, Hash, Head, Height, Position, Quorum, RingId, SecretKey};
-use keel_proof::{Evidence, Mandate, Succession, View, encode};
+use keel_proof::{Evidence, Mandate, Succession, View, VotingKeys, encode};
 
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(crate) enum Record {
-    /// The seed of the voting key. It lives here so that the key and the votes are lost together.
-    Key([u8; 32]),
+    /// The seeds of the voting keys. They live here so that the keys and the votes are lost together.
+    Key(VotingKeys<[u8; 32]>),
     Seat(RingId, SeatRecord),
 }
 
@@ -53,8 +53,15 @@ impl From<&Head> for Tip {
 }
 
 /// The record that a newly founded primary's log must start with.
-pub fn first_record(voting: &SecretKey) -> Blob {
-    encode(&Record::Key(voting.seed())).into()
+pub fn first_record(voting: &VotingKeys<SecretKey>) -> Blob {
+    encode(&Record::Key(VotingKeys { rings: voting.rings.seed(), catalog: voting.catalog.seed() })).into()
+}
+
+/// The voting keys, if this is the record that holds them.
+pub fn keys_in(record: &[u8]) -> Option<VotingKeys<SecretKey>> {
+    // Other records are large, and are told by their first byte.
+    let (0u8, VotingKeys { rings, catalog }) = borsh::from_slice(record).ok()? else { return None };
+    Some(VotingKeys { rings: SecretKey::from_seed(rings), catalog: SecretKey::from_seed(catalog) })
 }
 
 #[cfg(test)]
@@ -75,7 +82,8 @@ mod tests {
             fenced: true,
         };
         assert_eq!(encode(&promise), encode(&(1u64, 2u64, 1u8, 3u64, [4u8; 32], 1u8, 5u64, 6u64, 1u8)));
-        assert_eq!(*first_record(&SecretKey::from_seed([7; 32])), *encode(&(0u8, [7u8; 32])));
+        let keys = encode(&(0u8, [7u8; 32], [8u8; 32]));
+        assert_eq!(*first_record(&keys_in(&keys).unwrap()), *keys);
 
         // Each kind, with every field zero.
         let zeros = |tag: u8| [&encode(&(1u8, 9u64, tag))[..], &[0; 1024]].concat();
@@ -97,7 +105,7 @@ mod tests {
             ("promise", 29),
             ("quorum", 224),
             ("succession", 229),
-            ("evidence", 247),
+            ("evidence", 266),
             ("joining", 92),
         ];
         assert_eq!(Vec::from_iter(kinds), pinned);

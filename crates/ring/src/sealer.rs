@@ -7,15 +7,19 @@
 //!
 //! Syncs are spaced out, and votes are signed as soon as they are synced. Other statements wait a little,
 //! in the hope of sharing the votes' signature.
+//!
+//! The catalog's key is made and erased with each epoch, so it signs here, and never holds up the signer.
 
 use std::collections::VecDeque;
 use std::mem;
 use std::time::Duration;
 
 use keel_machine::{Action, Instant, Peer, Ticket};
-use keel_proof::{MerklePath, Seal, SecretKey, Signature, Statement};
+use keel_proof::{MerklePath, Seal, SecretKey, Signature, Statement, merkle_paths};
+use keel_proof::{RingId, Verifier, VotingKeys};
 use keel_wire::Tag;
 
+use crate::catalog_key::CatalogKey;
 use crate::veil::Veiled;
 
 /// Bounds what strangers can queue behind a slow signer. Votes are never turned away.
@@ -35,6 +39,7 @@ pub(crate) enum Audience {
 
 pub(crate) struct Sealer {
     key: SecretKey,
+    pub catalog: CatalogKey,
     /// The sync that covers the key's record.
     key_sync: Ticket,
     /// The last sync that was needed, that was asked for, and that is done.
@@ -43,6 +48,7 @@ pub(crate) struct Sealer {
     done: Ticket,
     unsynced: VecDeque<(Ticket, Pledge)>,
     ready: Vec<Pledge>,
+    ready_in_catalog: Vec<Pledge>,
     signing: Option<Vec<(Pledge, MerklePath)>>,
     veiled: Veiled,
     next_sync: Instant,
@@ -50,15 +56,17 @@ pub(crate) struct Sealer {
 }
 
 impl Sealer {
-    pub fn new(key: SecretKey) -> Self {
+    pub fn new(keys: VotingKeys<SecretKey>) -> Self {
         Self {
-            key,
+            key: keys.rings,
+            catalog: CatalogKey::new(keys.catalog),
             key_sync: Ticket(0),
             needed: Ticket(0),
             asked: Ticket(0),
             done: Ticket(0),
             unsynced: VecDeque::new(),
             ready: Vec::new(),
+            ready_in_catalog: Vec::new(),
             signing: None,
             veiled: Veiled::default(),
             next_sync: Instant::default(),
@@ -68,6 +76,28 @@ impl Sealer {
 
     pub fn key(&self) -> &SecretKey {
         &self.key
+    }
+
+    pub fn keys(&self) -> VotingKeys<SecretKey> {
+        VotingKeys { rings: self.key.clone(), catalog: self.catalog.current().clone() }
+    }
+
+    /// The key that signs in this ring's newest epoch.
+    pub fn key_in(&self, ring: RingId) -> &SecretKey {
+        if self.has_own_key(ring) { self.catalog.current() } else { &self.key }
+    }
+
+    /// The keys that we would bring to a later epoch.
+    pub fn offer(&self) -> VotingKeys {
+        VotingKeys { rings: self.key.public(), catalog: self.catalog.next() }
+    }
+
+    fn has_own_key(&self, ring: RingId) -> bool {
+        ring == RingId::CATALOG && self.catalog.seated_in.is_some()
+    }
+
+    fn queue_for(&mut self, ring: RingId) -> &mut Vec<Pledge> {
+        if self.has_own_key(ring) { &mut self.ready_in_catalog } else { &mut self.ready }
     }
 
     /// A new key has just been logged.
@@ -81,8 +111,9 @@ impl Sealer {
     }
 
     /// Signs nothing more with the old key, and releases nothing that it is signing now.
-    pub fn replace_key(&mut self, key: SecretKey) {
-        self.key = key;
+    pub fn replace_keys(&mut self, keys: VotingKeys<SecretKey>) {
+        (self.key, self.catalog) = (keys.rings, CatalogKey::new(keys.catalog));
+        self.ready_in_catalog.clear();
         self.unsynced.clear();
         self.ready.clear();
         self.signing.iter_mut().for_each(Vec::clear);
@@ -108,18 +139,31 @@ impl Sealer {
 
     /// Signs a statement that rests on no unsynced write.
     pub fn at_once(&mut self, since: Instant, statement: Statement, to: Peer, tag: Tag) {
-        if self.ready.len() < WAITING_STATEMENTS {
-            self.ready.push(Pledge { since, statement, audience: Audience::Asker(to, tag) });
+        let queue = self.queue_for(statement.ring);
+        if queue.len() < WAITING_STATEMENTS {
+            queue.push(Pledge { since, statement, audience: Audience::Asker(to, tag) });
         }
     }
 
     pub fn synced(&mut self, synced: Ticket) {
         self.done = self.done.max(synced);
-        let count = self.unsynced.partition_point(|(ticket, _)| *ticket <= synced);
-        if count > 0 {
-            self.next_seal = Instant::default();
+        while let Some((_, pledge)) = self.unsynced.pop_front_if(|(ticket, _)| *ticket <= synced) {
+            if !self.has_own_key(pledge.statement.ring) {
+                self.next_seal = Instant::default();
+            }
+            self.queue_for(pledge.statement.ring).push(pledge);
         }
-        self.ready.extend(self.unsynced.drain(..count).map(|(_, pledge)| pledge));
+    }
+
+    pub fn seal_in_catalog(&mut self, verifier: &Verifier) -> Vec<(Pledge, Seal)> {
+        let mut pledges = mem::take(&mut self.ready_in_catalog);
+        pledges.retain(|pledge| Some(pledge.statement.epoch) == self.catalog.seated_in);
+        if pledges.is_empty() {
+            return Vec::new();
+        }
+        let (root, paths) = merkle_paths(&Vec::from_iter(pledges.iter().map(|it| it.statement.digest())));
+        let signature = verifier.sign(self.catalog.current(), &root);
+        pledges.into_iter().zip(paths).map(|(pledge, path)| (pledge, Seal { path, signature })).collect()
     }
 
     pub fn signed(&mut self, signature: Signature) -> Vec<(Pledge, Seal)> {
@@ -158,7 +202,8 @@ impl Sealer {
     }
 
     pub fn deadline(&self) -> Option<Instant> {
-        self.sync_due().into_iter().chain(self.seal_due()).min()
+        let in_catalog = self.ready_in_catalog.first().map(|pledge| pledge.since);
+        self.sync_due().into_iter().chain(self.seal_due()).chain(in_catalog).min()
     }
 
     fn sync_due(&self) -> Option<Instant> {

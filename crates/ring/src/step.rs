@@ -1,12 +1,12 @@
 //! What a seat has at hand while it handles one input: the time, the server, and the way out.
 
 use keel_machine::{Action, Context, Instant, Link, Notice, Now, Peer, Write};
-use keel_proof::{Hash, Invalid, RingId, Role, SecretKey, ServerId, encode};
+use keel_proof::{Hash, Invalid, RingId, Role, SecretKey, ServerId, VotingKeys, encode};
 use keel_wire::reply::Reply;
 use keel_wire::{Message, Tag};
 
 use crate::pace::Pace;
-use crate::record::{Record, SeatRecord};
+use crate::record::{Record, SeatRecord, first_record};
 use crate::sealer::Sealer;
 use crate::throughput::Throughput;
 
@@ -19,6 +19,10 @@ pub(crate) struct Step<'a> {
     pub out: &'a mut Vec<Action>,
 }
 
+pub(crate) fn keys_from(entropy: Hash) -> VotingKeys<SecretKey> {
+    VotingKeys::make(|kind| SecretKey::from_seed(Hash::of("keel/voting-key/1", &(entropy, kind)).0))
+}
+
 impl Step<'_> {
     pub fn instant(&self) -> Instant {
         self.now.instant
@@ -29,22 +33,24 @@ impl Step<'_> {
     }
 
     pub fn log(&mut self, ring: RingId, record: SeatRecord) {
-        self.write(&Record::Seat(ring, record));
+        self.out.push(Action::Write(Write::Record(encode(&Record::Seat(ring, record)).into())));
     }
 
     pub fn log_key(&mut self) {
-        self.write(&Record::Key(self.sealer.key().seed()));
+        self.out.push(Action::Write(Write::Record(first_record(&self.sealer.keys()))));
     }
 
-    fn write(&mut self, record: &Record) {
-        self.out.push(Action::Write(Write::Record(encode(record).into())));
+    /// Logs the keys that we have now, and has all earlier ones removed from the disk by the next checkpoints.
+    pub fn erase_old_keys(&mut self) {
+        self.out.push(Action::Write(Write::Shred));
+        self.log_key();
     }
 
     /// Gives up the voting key for good, in every ring: it has signed things that we no longer remember.
     pub fn forswear_key(&mut self) {
-        let seed = Hash::of("keel/voting-key/1", &(self.context.entropy, self.sealer.key().public()));
-        self.sealer.replace_key(SecretKey::from_seed(seed.0));
-        self.log_key();
+        let entropy = Hash::of("keel/forsworn/1", &(self.context.entropy, self.sealer.key().public()));
+        self.sealer.replace_keys(keys_from(entropy));
+        self.erase_old_keys();
         self.sealer.sync_key();
     }
 

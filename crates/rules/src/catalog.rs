@@ -200,7 +200,7 @@ impl Execution {
         })
     }
 
-    fn record(&self, key: &Key) -> Step<Option<Record>> {
+    pub(crate) fn record(&self, key: &Key) -> Step<Option<Record>> {
         Ok(self.state.latest(key)?.and_then(|version| Record::from_metadata(&version.metadata)))
     }
 }

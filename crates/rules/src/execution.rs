@@ -147,6 +147,8 @@ impl Execution {
             Op::Announce { ring, successions } => self.announce(id, request, *ring, successions)?,
             Op::Enrol(key) => self.enrol(id, request, *key)?,
             Op::Rekey { epoch, voting } => self.rekey(request, *epoch, *voting)?,
+            Op::NextKeys(keys) => self.note_next_keys(request, keys)?,
+            Op::Appoint(rotations) => self.appoint(rotations)?,
             Op::Join { mandate, epoch, voting } => self.join(request, mandate, *epoch, *voting)?,
             Op::Split(mandate) => self.split(request, mandate)?,
         }
@@ -168,6 +170,7 @@ impl Execution {
         }
         self.sweep(self.time.since(self.parent.time), batch.entries.len())?;
         self.write_ledgers()?;
+        self.renew_keys()?;
         if new_second {
             self.shed()?;
         }

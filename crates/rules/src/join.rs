@@ -32,7 +32,10 @@ impl Execution {
         voting: PublicKey,
     ) -> Step {
         let current = &*self.rules.committee;
-        self.rules.verifier.mandate(current.cluster, mandate).map_err(|_| Refusal::Denied)?;
+        self.rules
+            .verifier
+            .mandate(current.cluster, current.appointment, mandate)
+            .map_err(|_| Refusal::Denied)?;
         let seating = mandate.seating().ok_or(Refusal::Invalid)?;
         let joiner = seating.joiners().find(|joiner| joiner.identity == request.author);
         let joiner = joiner.ok_or(Refusal::Denied)?.voting_with(voting);

@@ -7,6 +7,7 @@
 #![warn(clippy::disallowed_methods, clippy::iter_over_hash_type)]
 
 mod admit;
+mod appoint;
 mod catalog;
 mod draft;
 mod execution;
@@ -14,6 +15,7 @@ mod files;
 mod import;
 mod join;
 mod rekey;
+mod renewal;
 mod retention;
 mod sharing;
 mod split;

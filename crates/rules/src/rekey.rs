@@ -1,6 +1,7 @@
 //! A member that lost its vote log ends the epoch, to come back under a new voting key.
 //!
-//! Each time doubles that server's wait for the next, or a liar would force epochs at will.
+//! Each time doubles that server's wait for the next, or a liar would force epochs at will. In the long run
+//! it gets one a week, so that a ring's lineage fits in one message for many years.
 
 use std::time::Duration;
 
@@ -11,13 +12,13 @@ use keel_proof::{Epoch, PublicKey, Refusal, Request, Time};
 use crate::execution::{Execution, Step, require};
 
 const FIRST_WAIT: Duration = Duration::from_secs(2);
-/// Caps the wait at 512 s.
-const DOUBLINGS: u32 = 8;
+/// Caps the wait at six days.
+const DOUBLINGS: u32 = 18;
 /// Each quiet spell of this length takes back one doubling. It outlasts the longest wait, so a server that
 /// asks as often as it may earns nothing back.
-const FORGIVEN_AFTER: Duration = Duration::from_secs(20 * 60);
+const FORGIVEN_AFTER: Duration = Duration::from_secs(7 * 24 * 3600);
 
-#[derive(BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
 struct Backoff {
     last: Time,
     doublings: u32,
@@ -54,6 +55,23 @@ impl Execution {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    /// A handover of seven members takes under 2 kB as a rule, and under 8 kB with the longest seals that decode.
+    #[test]
+    fn two_liars_cannot_fill_a_message_with_handovers_in_eight_years() {
+        const YEARS: Duration = Duration::from_secs(8 * 365 * 24 * 3600);
+        // One asks as soon as it may, and one waits to be forgiven.
+        for pause in [Duration::from_secs(600), FORGIVEN_AFTER] {
+            let (mut now, mut backoff, mut epochs) = (Time(0), None, 0);
+            while now < Time(0) + YEARS {
+                if let Some(next) = Backoff::after(backoff, now) {
+                    (backoff, epochs) = (Some(next), epochs + 1);
+                }
+                now = now + pause;
+            }
+            assert!(2 * epochs * 8_000 < 8 << 20, "{epochs}");
+        }
+    }
 
     /// It is in the Merkle map: if this fails, members of two versions would find different roots.
     #[test]

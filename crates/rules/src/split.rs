@@ -15,9 +15,12 @@ const SHED_STEPS: usize = 2048;
 impl Execution {
     pub(crate) fn split(&mut self, request: &Request, mandate: &Mandate) -> Step {
         let current = &*self.rules.committee;
-        // Members check what execution cannot: that these administrators have not been replaced.
         require(current.members.iter().any(|member| member.identity == request.author), Refusal::Denied)?;
-        let command = self.rules.verifier.mandate(current.cluster, mandate).map_err(|_| Refusal::Denied)?;
+        let command = self
+            .rules
+            .verifier
+            .mandate(current.cluster, current.appointment, mandate)
+            .map_err(|_| Refusal::Denied)?;
         let Command::Split(split) = command.into_inner() else { return Err(Refusal::Invalid.into()) };
         require(current.ring != RingId::CATALOG, Refusal::Invalid)?;
         require(split.applies_to(current, self.time), Refusal::Outdated)?;

@@ -12,7 +12,7 @@ use std::io::{self, Write};
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 
-use keel_proof::{Directory, Document, Founding, Hash, Roster, SecretKey};
+use keel_proof::{Directory, Document, Founding, Hash, Roster, SecretKey, VotingKeys};
 
 use crate::{Config, Error};
 
@@ -36,10 +36,10 @@ impl Folder {
         self.0.join("data")
     }
 
-    /// Makes a new server's folder. A primary is given its first voting key.
+    /// Makes a new server's folder. A primary is given its first voting keys.
     ///
     /// It is never done twice: an old voting key in a new log would forget its votes, and so lie.
-    pub fn create(&self, identity: &SecretKey, voting: Option<&SecretKey>) -> Result<(), Error> {
+    pub fn create(&self, identity: &SecretKey, voting: Option<&VotingKeys<SecretKey>>) -> Result<(), Error> {
         if self.0.join(IDENTITY).exists() {
             return Err(Error::AlreadyCreated(self.0.clone()));
         }

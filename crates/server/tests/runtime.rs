@@ -48,7 +48,7 @@ impl Machine for Probe {
 
 /// One primary of a cluster whose other three never start.
 fn found(folder: &Folder) {
-    let (identity, first_key) = (random_key(), random_key());
+    let (identity, first_key) = (random_key(), keel_proof::VotingKeys::make(|_| random_key()));
     let (mut sites, mut servers, mut voting) = (Vec::new(), Vec::new(), BTreeMap::new());
     for number in 0..4 {
         let (id, site, name) = (ServerId(number.into()), SiteId(number), number.to_string());
@@ -56,7 +56,10 @@ fn found(folder: &Folder) {
         let (role, address) = (Role::Primary, "127.0.0.1:0".into());
         sites.push(Site { id: site, name: name.clone(), round_trips_ms: Vec::new() });
         servers.push(keel_proof::Server { id, name, site, role, address, identity: ours(&identity) });
-        voting.insert(id, ours(&first_key));
+        voting.insert(
+            id,
+            keel_proof::VotingKeys { rings: ours(&first_key.rings), catalog: ours(&first_key.catalog) },
+        );
     }
     let administrators = Administrators { keys: [random_key().public()].into(), threshold: 1 };
     let layout = Layout { name: "test".into(), time: Time(0), administrators, sites, servers, voting };

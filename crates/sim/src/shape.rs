@@ -6,7 +6,9 @@
 use std::time::Duration;
 
 use keel_depot::Periods;
-use keel_proof::{Administrators, Founding, Hash, Member, RingId, RingPlan, Role, SecretKey, Server};
+use keel_proof::{
+    Administrators, Founding, Hash, Member, RingId, RingPlan, Role, SecretKey, Server, VotingKeys,
+};
 use keel_proof::{ServerId, Site, SiteId, Time};
 
 use crate::Dice;
@@ -98,16 +100,17 @@ impl Shape {
             round_trips_ms: (0..id).map(|other| (SiteId(other), round_trip(id, other))).collect(),
         };
         let servers: Vec<_> = self.servers().into_iter().map(|id| self.server(id)).collect();
-        let member = |Server { id, site, identity, .. }: &Server| Member {
+        let member = |ring, Server { id, site, identity, .. }: &Server| Member {
             server: *id,
             site: *site,
             identity: *identity,
-            voting: key("voting", id.0).public(),
+            voting: VotingKeys::make(|kind| key(kind, id.0)).public().of(ring),
         };
         let plan = |ring: RingId| RingPlan {
             ring,
+            appointment: None,
             members: (0..self.sites())
-                .map(|nth| member(&servers[(ring.0 as usize + nth) % self.sites()]))
+                .map(|nth| member(ring, &servers[(ring.0 as usize + nth) % self.sites()]))
                 .collect(),
         };
         Founding {
@@ -131,7 +134,7 @@ impl Shape {
     }
 }
 
-/// The first key of its kind: `identity`, `voting`, `administrator`, `user` or `link`.
+/// The first key of its kind: `identity`, `voting`, `catalog`, `administrator`, `user` or `link`.
 pub fn key(kind: &str, number: u32) -> SecretKey {
     SecretKey::from_seed(Hash::of(kind, &number).0)
 }

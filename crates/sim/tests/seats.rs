@@ -526,7 +526,12 @@ fn hand_over_a_recent_file(leaver: ServerId) -> (Sim, VersionNumber) {
 fn a_save_that_is_told_of_after_a_handover_rests_on_the_members_that_ordered_it() {
     let (mut sim, _) = hand_over_a_recent_file(ServerId(0));
     let save = sim.history.calls.iter().rposition(|call| matches!(call.ask, Ask::Save(..))).unwrap();
-    assert!(matches!(sim.call(1, Ask::Recall(CallId(save))).outcome(), Some(Outcome::Saved(_))));
+    let told_in = |call: &keel_sim::Call| match call.told() {
+        Some(Told::Outcome(told)) if matches!(told.value, Outcome::Saved(_)) => told.certificate.head.epoch,
+        other => panic!("{other:?}"),
+    };
+    let ordered_in = told_in(sim.history.call(CallId(save)));
+    assert!(told_in(sim.call(1, Ask::Recall(CallId(save)))) > ordered_in);
     assert_eq!(sim.check(), Ok(()));
     assert_eq!(sim.check_handed_on().unwrap_err().promise, "saved content is on 2f+1 disks");
 

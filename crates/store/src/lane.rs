@@ -116,6 +116,7 @@ impl Lane {
             Write::Record(record) => self.log().append(record),
             Write::Mark => self.log().mark(),
             Write::Forget => self.log().forget(),
+            Write::Shred => self.log().shred(),
             Write::Chunk(id, bytes) => {
                 self.log.iter_mut().for_each(|(log, _)| log.accompany(id));
                 self.packer.append(id, &bytes)?;

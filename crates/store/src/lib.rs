@@ -150,7 +150,7 @@ impl Store {
             Write::Pin(ring, time, pinned) => return kept.with_pins(|pins| pins.pin(*ring, *time, pinned)),
             Write::Unpin(ring, before) => return kept.with_pins(|pins| pins.release(*ring, *before)),
             Write::Abandon(ring) => kept.with_pins(|pins| pins.release(*ring, Time(u64::MAX))),
-            Write::Record(_) | Write::Mark | Write::Forget | Write::Scrubbed(_) => {}
+            Write::Record(_) | Write::Mark | Write::Forget | Write::Shred | Write::Scrubbed(_) => {}
         }
         let weight = lane::weight(&write);
         queue.push(Job::Write(write), weight, false);

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use keel_proof::{
     Certificate, Epoch, Evidence, Height, Mandate, PublicKey, Quorum, RingId, ServerId, Succession, Time,
-    View,
+    View, VotingKeys,
 };
 
 /// A mandate for one ring, with what the server may need to know first.
@@ -21,7 +21,8 @@ pub struct Instruction {
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Report {
-    pub voting: PublicKey,
+    /// What it would bring to a new epoch.
+    pub voting: VotingKeys,
     pub seats: Vec<SeatReport>,
     pub doubts: Vec<Doubt>,
 }
@@ -40,6 +41,8 @@ pub struct Doubt {
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct SeatReport {
     pub ring: RingId,
+    /// The key that it has for the newest epoch.
+    pub voting: PublicKey,
     /// From the ring's founding.
     pub successions: Vec<Succession>,
     /// Of the server's final head.

@@ -55,6 +55,8 @@ fn users_and_administrators_come_and_go() {
     let successors = [cluster.key_of("ann"), cluster.key_of("di")];
     succeeds(&mut cluster.keel("di", &["login", "keel-servers/founding.keel", "--site", "b"]));
     cluster.order_signed_by(&["cy", "di"], &["rotate", "--threshold", "2", &successors[0], &successors[1]]);
+    // It would say so if the retired keys still had a say in any ring.
+    cluster.await_all_well();
     cluster.order_signed_by(&["bo", "di"], &["revoke", "una"]);
     fails(&mut cluster.keel("una", &["cat", FILE]), 6, "may not read");
     fails(&mut cluster.keel("una", &["cp", "cluster.toml", FILE]), 6, "lack the right");

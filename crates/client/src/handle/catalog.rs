@@ -7,9 +7,9 @@ use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use keel_proof::KeyRange;
 use keel_proof::catalog::{self, Fact, Project, Record};
 use keel_proof::{Answer, Condition, Epoch, Hash, Invalid, Key, Listed, Outcome, ProjectId, RingId};
+use keel_proof::{KeyRange, Op};
 use keel_proof::{SiteId, Succession, Version, VersionNumber};
 
 use super::{Client, Pick, User};
@@ -222,6 +222,19 @@ impl User {
     /// Brings a record of the catalog into every ring that holds some of these keys.
     pub async fn import(&self, fact: Fact, into: &KeyRange) -> Result<(), Error> {
         for op in fact.into_imports() {
+            self.submit_across(into, op).await?.saved()?;
+        }
+        Ok(())
+    }
+
+    /// Has every ring that holds some of these keys stop obeying retired administrators. The catalog's own ring
+    /// must be first, since the others take its word.
+    pub async fn appoint(&self, into: &KeyRange) -> Result<(), Error> {
+        self.client.refresh_layout().await?;
+        let is_catalog = into.meets(ProjectId::CATALOG);
+        let epochs = if is_catalog { Vec::new() } else { self.client.catalog_successions() };
+        let appoint = Op::Appoint(self.client.directory().rotations.values().cloned().collect());
+        for op in catalog::in_runs(epochs).into_iter().map(Op::FollowCatalog).chain([appoint]) {
             self.submit_across(into, op).await?.saved()?;
         }
         Ok(())

@@ -60,7 +60,9 @@ pub fn founding() -> Founding {
         administrators: Administrators { keys: [secret("admin", 0).public()].into(), threshold: 1 },
         sites: (0..6).map(site).collect(),
         servers: ids().map(server).collect(),
-        voting: ids().map(|id| (ServerId(id), secret("voting", id).public())).collect(),
+        voting: ids()
+            .map(|id| (ServerId(id), keel_proof::VotingKeys::make(|_| secret("voting", id)).public()))
+            .collect(),
     };
     layout.found().unwrap()
 }

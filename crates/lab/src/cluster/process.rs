@@ -54,7 +54,7 @@ impl Process {
         Self { seat, plan, folder, log, tally, start_unix_us: None, running: None }
     }
 
-    pub fn found(&self, voting: Option<SecretKey>) -> Result<()> {
+    pub fn found(&self, voting: Option<keel_proof::VotingKeys<SecretKey>>) -> Result<()> {
         let (setup, seat) = (&self.plan.setup, self.seat);
         let mut config = Config {
             listen: Some(seat.listen_address(setup)),

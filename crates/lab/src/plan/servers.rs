@@ -1,7 +1,9 @@
 //! Which servers there are, on which machines and ports, and the founding document that names them.
 
 use anyhow::{Context, Result};
-use keel_proof::{Administrators, Directory, Layout, Role, SecretKey, Server, ServerId, Site, SiteId, Time};
+use keel_proof::{
+    Administrators, Directory, Layout, Role, SecretKey, Server, ServerId, Site, SiteId, Time, VotingKeys,
+};
 
 use super::{Plan, Setup, Wan};
 use crate::formats::hosts::HostRole;
@@ -21,8 +23,8 @@ impl Seat {
         setup.key("identity", self.id.0 as usize)
     }
 
-    pub fn voting(&self, setup: &Setup) -> Option<SecretKey> {
-        (self.role == Role::Primary).then(|| setup.key("voting", self.id.0 as usize))
+    pub fn voting(&self, setup: &Setup) -> Option<VotingKeys<SecretKey>> {
+        (self.role == Role::Primary).then(|| VotingKeys::make(|kind| setup.key(kind, self.id.0 as usize)))
     }
 
     /// Where others reach it.

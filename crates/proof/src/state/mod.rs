@@ -54,6 +54,10 @@ impl State {
         lookup::latest(&mut self.0.reader(), key)
     }
 
+    pub fn note<T: borsh::BorshDeserialize>(&self, note: Note) -> Result<Option<T>, MissingNode> {
+        self.change().note(note)
+    }
+
     /// In the catalog's state: the records that amend a [`crate::Directory`].
     pub fn layout(&self) -> Result<Vec<Record>, MissingNode> {
         let range = KeyRange::born_in(RingId::CATALOG);

@@ -45,6 +45,8 @@ pub enum Note {
     Joiner(ServerId),
     /// The sizes of all the versions that the ring has ever dropped, as a sum that wraps around.
     Released,
+    /// In the catalog: a member's voting keys, one for each epoch.
+    NextKeys(ServerId),
 }
 
 pub(super) fn section(project: ProjectId, part: Part) -> [u8; 18] {
@@ -115,13 +117,21 @@ mod tests {
     #[test]
     fn the_bytes_of_every_note() {
         use Note::*;
-        for note in [Catalog, Rekeys(ServerId(9)), Owners(ProjectId(9)), Joiner(ServerId(9)), Released] {
+        for note in [
+            Catalog,
+            Rekeys(ServerId(9)),
+            Owners(ProjectId(9)),
+            Joiner(ServerId(9)),
+            Released,
+            NextKeys(ServerId(9)),
+        ] {
             let pinned = match note {
                 Catalog => vec![0],
                 Rekeys(_) => vec![1, 9, 0, 0, 0],
                 Owners(_) => [&[2, 9][..], &[0; 15]].concat(),
                 Joiner(_) => vec![3, 9, 0, 0, 0],
                 Released => vec![4],
+                NextKeys(_) => vec![5, 9, 0, 0, 0],
             };
             assert_eq!(crate::encode(&note), pinned);
         }

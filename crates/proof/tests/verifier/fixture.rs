@@ -17,7 +17,7 @@ pub fn committee(faults: u32) -> Committee {
         identity: key(100 + n).public(),
         voting: key(n).public(),
     };
-    RingPlan { ring: RingId(1), members: (0..=3 * faults).map(member).collect() }
+    RingPlan { ring: RingId(1), appointment: None, members: (0..=3 * faults).map(member).collect() }
         .committee(ClusterId(Hash([7; 32])))
 }
 

@@ -150,6 +150,7 @@ impl Seat {
         for succession in &new {
             step.log(self.ring(), SeatRecord::Succession(succession.clone()));
         }
+        self.renew_key(step);
         let (led, start) = (self.term.leader() == self.me, Tip::from(last.last_head()));
         let ended = std::mem::replace(&mut self.term, Term::new(Arc::clone(self.lineage.committee()), start));
         self.watch.epoch_began();

@@ -133,12 +133,12 @@ impl Seat {
     fn is_entitled(&self, step: &Step, Request { cluster, author, key, op, .. }: &Request) -> bool {
         let (Context { verifier, directory, .. }, state) = (step.context, &self.chain.last().state);
         match op {
-            Op::Rekey { .. } | Op::Split(_) => {
+            Op::Rekey { .. } | Op::Split(_) | Op::NextKeys(_) => {
                 self.term.committee.members.iter().any(|member| member.identity == *author)
             }
             Op::Join { mandate, .. } => {
                 mandate.seating().is_some_and(|it| it.joiners().any(|joiner| joiner.identity == *author))
-                    && verifier.mandate(*cluster, mandate).is_ok()
+                    && verifier.mandate(*cluster, self.term.committee.appointment, mandate).is_ok()
             }
             Op::Order(order) => {
                 let Command::Publish(records) = &order.command else { return false };

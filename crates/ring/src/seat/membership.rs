@@ -44,6 +44,7 @@ pub(super) struct Membership {
     left: bool,
     pub stopping: bool,
     next_visit: Instant,
+    pub next_renewal: Instant,
 }
 
 impl Membership {
@@ -101,7 +102,7 @@ impl Seat {
         let recent = step.now.time.since(self.chain.last().head.time) <= JOINER_LAG;
         if stocked && recent && self.rejoin.is_done() && !self.catch_up.is_copying() {
             step.rare(self.ring(), "asked to join");
-            let (epoch, voting) = (self.term.committee.epoch, step.sealer.key().public());
+            let (epoch, voting) = (self.term.committee.epoch, step.sealer.offer().of(self.ring()));
             self.ask_for_epoch(step, Op::Join { mandate: Box::new(mandate.clone()), epoch, voting });
         }
     }

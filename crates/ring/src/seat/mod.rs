@@ -12,6 +12,7 @@ mod membership;
 mod obey;
 mod propose;
 mod rejoin;
+mod renewal;
 mod split;
 mod strays;
 mod view_change;
@@ -171,6 +172,7 @@ impl Seat {
         if let Some(snapshot) = snapshot {
             seat.chain.jump_to(snapshot);
         }
+        seat.renew_key(step);
         seat.announce_offshoots(Epoch(0));
         seat
     }
@@ -266,6 +268,7 @@ impl Seat {
         self.tick_intake(step);
         self.tick_evidence(step);
         if self.may_vote(step) {
+            self.tick_renewal(step);
             self.tick_view_change(step);
             self.tick_watch(step, stalled);
         }

@@ -18,11 +18,11 @@ use crate::step::Step;
 impl Seat {
     pub fn obey(&mut self, step: &mut Step, instruction: Instruction) -> Result<(), Invalid> {
         let Instruction { mandate, successions, prepared, .. } = instruction;
-        let command =
-            step.context.verifier.mandate(step.context.directory.cluster, &mandate)?.into_inner().clone();
-        if !mandate.generations().any(|generation| *generation == step.context.directory.administrators) {
-            return Err(Invalid::Malformed("these administrators have been replaced"));
-        }
+        let (verifier, directory) = (&step.context.verifier, &step.context.directory);
+        // Either may have heard of new administrators first.
+        verifier.mandate(directory.cluster, directory.appointment(), &mandate)?;
+        let known = self.term.committee.appointment;
+        let command = verifier.mandate(directory.cluster, known, &mandate)?.into_inner().clone();
         self.follow(step, &successions)?;
         match command {
             Command::Seat(seating) if seating.joiners().any(|joiner| joiner.server == self.me) => {
@@ -79,6 +79,7 @@ impl Seat {
         };
         SeatReport {
             ring: self.ring(),
+            voting: self.key(step),
             successions: self.lineage.since(Epoch(0)).to_vec(),
             certificate: self.chain.certificate().cloned().map(Verified::into_inner),
             kept: self.term.kept.clone().map(Verified::into_inner),

@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use keel_machine::Instant;
 use keel_proof::{
-    Blob, Claim, Entry, Epoch, Hash, Height, Op, Phase, Position, Request, Seal, ServerId, View,
+    Blob, Claim, Entry, Epoch, Hash, Height, Op, Phase, Position, PublicKey, Request, Seal, ServerId, View,
 };
 use keel_wire::ring::{Standing, ToMember, Update};
 
@@ -102,8 +102,12 @@ impl Seat {
         able && self.holds_the_rings_key(step) && !self.term.promise.fenced
     }
 
+    pub(super) fn key(&self, step: &Step) -> PublicKey {
+        step.sealer.key_in(self.ring()).public()
+    }
+
     fn holds_the_rings_key(&self, step: &Step) -> bool {
-        self.term.committee.member(self.me).is_ok_and(|member| member.voting == step.sealer.key().public())
+        self.term.committee.member(self.me).is_ok_and(|member| member.voting == self.key(step))
     }
 
     /// Replays this ring's records on top of its checkpoint.
@@ -256,27 +260,24 @@ impl Seat {
 
     fn is_ours(&self, step: &Step, epoch: Epoch, claim: Claim, seal: &Seal) -> bool {
         self.lineage.committee_at(epoch).is_some_and(|committee| {
-            step.context.verifier.seal(&step.sealer.key().public(), &committee.statement(claim), seal).is_ok()
+            step.context.verifier.seal(&self.key(step), &committee.statement(claim), seal).is_ok()
         })
     }
 
     /// Rule R3.
-    fn ask_for_new_key(&mut self, step: &mut Step) {
+    fn ask_for_new_key(&self, step: &mut Step) {
         if !self.rejoin.is_done() || self.catch_up.is_copying() {
             return;
         }
         // A liar may have claimed our new key as its own, to keep us out.
-        let taken =
-            self.term.committee.members.iter().any(|member| member.voting == step.sealer.key().public());
+        let offer = |step: &Step| step.sealer.offer().of(self.ring());
+        let taken = self.term.committee.members.iter().any(|member| member.voting == offer(step));
         if taken || self.sat_under_this_key(step) {
             step.rare(self.ring(), "came back with a retired key");
             step.forswear_key();
         }
         step.rare(self.ring(), "asked for a new voting key");
-        self.ask_for_epoch(
-            step,
-            Op::Rekey { epoch: self.term.committee.epoch, voting: step.sealer.key().public() },
-        );
+        self.ask_for_epoch(step, Op::Rekey { epoch: self.term.committee.epoch, voting: offer(step) });
     }
 
     pub fn sat_under_this_key(&self, step: &Step) -> bool {

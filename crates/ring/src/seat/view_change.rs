@@ -35,6 +35,8 @@ pub(super) struct Changes {
     repeat_at: Instant,
     /// If we began the current view, for members that come late.
     new_view: Option<NewView>,
+    /// What the last view that another member began rests on.
+    pub basis: BTreeMap<ServerId, ViewChange>,
 }
 
 impl Changes {
@@ -230,6 +232,8 @@ impl Seat {
         if view > self.term.view() {
             self.enter_view(step, view);
         }
+        self.term.changes.basis = changes.into_iter().collect();
+        self.examine_view(step);
         self.begin_on(step, base, false);
         if let Some(base) = self.term.promise.tip {
             self.fetch_base(step, base);

@@ -171,7 +171,10 @@ impl Seat {
         }
         match self.term.promise.tip {
             _ if quorum.view < self.term.view() => {}
-            None => self.begin_view(step, Tip::from(&quorum.head), false),
+            None => {
+                self.have_view_examined(step);
+                self.begin_view(step, Tip::from(&quorum.head), false);
+            }
             Some(tip) if tip.height <= quorum.head.height && tip != Tip::from(&quorum.head) => {
                 self.term.promise.tip = Some(Tip::from(&quorum.head));
                 self.prepare(step);

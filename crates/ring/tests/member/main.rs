@@ -2,6 +2,7 @@
 //! the member in exactly the spot that a rule exists for. `cargo xtask mutants` breaks each rule in turn.
 
 mod epochs;
+mod forks;
 mod hostile;
 mod peers;
 mod rejoin;

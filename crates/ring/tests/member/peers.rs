@@ -72,7 +72,7 @@ fn founding() -> Founding {
             })
             .collect(),
         servers: (0..=SPARE).map(server).collect(),
-        rings: vec![RingPlan { ring: RING, members: (0..MEMBERS).map(member).collect() }],
+        rings: vec![RingPlan { ring: RING, appointment: None, members: (0..MEMBERS).map(member).collect() }],
     }
 }
 

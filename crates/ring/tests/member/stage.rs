@@ -85,7 +85,8 @@ fn boot(peers: &Peers, me: u32, log: &[Blob], now: Now) -> Primary {
 impl Stage {
     /// Server `me` of a new ring, ready to vote.
     pub fn new(me: u32) -> Self {
-        let (peers, log) = (Peers::new(), vec![first_record(&key("voting", me))]);
+        let (peers, log) =
+            (Peers::new(), vec![first_record(&keel_proof::VotingKeys::make(|kind| key(kind, me)))]);
         let now = Now { instant: Instant::default(), time: DAWN };
         let mut stage = Self {
             member: boot(&peers, me, &log, now),

@@ -85,7 +85,7 @@ fn a_project_is_imported_only_where_it_belongs() {
 fn a_liar_in_the_catalog_cannot_stop_imports_by_forcing_epochs() {
     let (mut catalog, mut ring) = (Ring::catalog(), Ring::new(RingId(1)));
     for voting in 100..300 {
-        catalog.wait(Duration::from_secs(512));
+        catalog.wait(Duration::from_secs(7 * 24 * 3600));
         assert_eq!(catalog.rekey(voting), DONE);
     }
     let fact = project_fact(&catalog);

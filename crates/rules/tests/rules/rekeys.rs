@@ -61,17 +61,17 @@ fn only_a_members_identity_may_ask_for_this_epoch_and_a_sound_new_key() {
 fn each_server_backs_off_up_to_a_cap_and_is_forgiven_in_time() {
     let mut ring = Ring::with_project();
     assert_eq!(ring.rekey(50), DONE);
-    for (voting, seconds) in (51..).zip([2, 4, 8, 16, 32, 64, 128, 256, 512, 512]) {
+    for (voting, seconds) in (51..).zip((1..=19).chain([19]).map(|doublings| 1 << doublings)) {
         ring.wait(Duration::from_secs(seconds - 1));
         assert_eq!(ring.rekey(voting), OUTDATED);
         ring.wait(Duration::from_secs(1));
         assert_eq!(ring.rekey(voting), DONE);
     }
     let epoch = ring.rules.committee.epoch.0;
-    assert_eq!(ring.run(IDENTITY, file(""), rekey(epoch, public(70))), DONE);
+    assert_eq!(ring.run(IDENTITY, file(""), rekey(epoch, public(80))), DONE);
 
-    ring.wait(Duration::from_secs(24 * 3600));
-    assert_eq!(ring.rekey(71), DONE);
+    ring.wait(Duration::from_secs(20 * 7 * 24 * 3600));
+    assert_eq!(ring.rekey(81), DONE);
     ring.wait(Duration::from_secs(2));
-    assert_eq!(ring.rekey(72), DONE);
+    assert_eq!(ring.rekey(82), DONE);
 }

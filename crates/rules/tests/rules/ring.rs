@@ -45,7 +45,7 @@ pub fn plan(ring: u64) -> RingPlan {
         identity: public(IDENTITY + n),
         voting: public(n),
     };
-    RingPlan { ring: RingId(ring), members: (0..4).map(member).collect() }
+    RingPlan { ring: RingId(ring), appointment: None, members: (0..4).map(member).collect() }
 }
 
 pub fn project() -> Project {

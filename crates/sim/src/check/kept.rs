@@ -1,23 +1,26 @@
 //! From the moment that a user is told "saved", every byte is synced on 2f+1 members' disks. So f liars
 //! and a lost site leave at least one good copy.
 
+use std::time::Duration;
+
 use keel_machine::Disk;
 use keel_proof::content::{ChunkId, Content, Need, Walk, split};
-use keel_proof::{Committee, Key, Op, Outcome, ProjectId, ServerId, VersionNumber};
+use keel_proof::{Committee, Op, Outcome, ProjectId, ServerId};
 
+use super::expiry::may_have_expired;
 use super::{Suspects, Verdict, require};
 use crate::history::{Ask, Call, History};
 use crate::world::SimulatedDisk;
 
-/// The chunks that this call was told are saved.
-pub fn saved_chunks(history: &History, call: &Call) -> Vec<ChunkId> {
+/// The chunks that this call was told are saved, unless their version may have expired by `now`.
+pub fn saved_chunks(history: &History, call: &Call, now: Duration) -> Vec<ChunkId> {
     let original = history.original(call);
     let (Some(Outcome::Saved(number)), Ask::Save(key, bytes, _), Some(signed)) =
         (call.outcome(), &original.ask, &original.signed)
     else {
         return Vec::new();
     };
-    if may_have_expired(history, key, number) {
+    if may_have_expired(history, key, number, now) {
         return Vec::new();
     }
     let hashes = match signed.request().op {
@@ -27,18 +30,6 @@ pub fn saved_chunks(history: &History, call: &Call) -> Vec<ChunkId> {
         _ => split(bytes.clone()).1.iter().map(|chunk| chunk.hash).collect(),
     };
     hashes.into_iter().map(|hash| ChunkId { project: key.project, hash }).collect()
-}
-
-/// No run lasts the default thirty days. So only a project that was given limits of its own drops a version,
-/// and then only one that is known to have been replaced.
-fn may_have_expired(history: &History, key: &Key, number: VersionNumber) -> bool {
-    let limits =
-        |call: &Call| matches!(&call.ask, Ask::Administer(of, Op::Configure(_)) if of.project == key.project);
-    let replaces = |call: &Call| {
-        matches!(&history.original(call).ask, Ask::Save(of, ..) | Ask::Delete(of, _) if of == key)
-            && matches!(call.outcome(), Some(Outcome::Saved(later)) if later > number)
-    };
-    history.calls.iter().any(limits) && history.calls.iter().any(replaces)
 }
 
 /// Some one of the `keepers` has the chunks on 2f+1 of its own members: the committee that ordered them, or

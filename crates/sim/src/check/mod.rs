@@ -4,12 +4,14 @@
 //! |---|---|
 //! | saved means 2f+1 signatures; nothing is saved without a quorum | `witness` |
 //! | what is saved survives f faults and a site | `kept`, and the audit at the end of a storm |
+//! | no version expires early | `expiry` |
 //! | one order of versions, and never a fork | `order`, `witness` |
 //! | reads never go backward; a fresh read reflects every save | `recency` |
 //! | forged data is never returned | `genuine` |
 //! | an update applies at most once, and only if its condition holds | `once` |
 //! | no honest member signs conflicting votes | `witness` |
 
+mod expiry;
 mod genuine;
 mod kept;
 mod once;
@@ -54,6 +56,7 @@ pub fn history(history: &History) -> Verdict {
     let sightings = sighting::all(history);
     let ledger = order::one_order(&sightings)?;
     genuine::only_what_was_written(history, &sightings, &updates)?;
+    expiry::nothing_goes_early(history)?;
     once::at_most_once(history, &ledger, &updates)?;
     let ceilings = recency::ceilings(history, &sightings, &ledger, &updates);
     recency::never_backward(&sightings, &ceilings)?;

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use keel_client::core::Recency;
-use keel_proof::{Condition, Found, Outcome, VersionNumber};
+use keel_proof::{Condition, Found, Op, Outcome, Settings, VersionNumber};
 
 use super::history;
 use crate::{Ask, CallId, Detail, Shape, Sim, Told};
@@ -123,4 +123,25 @@ fn a_saved_version_said_not_to_exist() {
     let Told::Found(found, _) = story.told(read) else { panic!("not a read") };
     found.value = Found::Version(None);
     assert_eq!(story.broken(), Some("never backward"));
+}
+
+#[test]
+fn a_version_said_to_be_gone_before_the_limits_allow() {
+    let early = Some("no version expires early");
+    // Only user 0 is an owner.
+    for (user, keep_seconds, keep_versions, broken) in [
+        (0, None, Some(0), None),
+        (1, None, Some(0), early),
+        (0, None, Some(1), early),
+        (0, Some(60), None, early),
+    ] {
+        let mut story = Story::new();
+        let (key, settings) = (story.sim.file("a"), Settings { keep_seconds, keep_versions, quota: None });
+        call(&mut story.sim, user, Ask::Administer(key.clone(), Op::Configure(settings)));
+        let version = Some(VersionNumber(1));
+        let read = call(&mut story.sim, 0, Ask::Read { key, version, range: 0..0, recency: PLAIN });
+        let Told::Found(found, _) = story.told(read) else { panic!("not a read") };
+        found.value = Found::Gone(VersionNumber(1));
+        assert_eq!(story.broken(), broken);
+    }
 }

@@ -11,10 +11,10 @@ use std::panic::{self, AssertUnwindSafe};
 use std::sync::Once;
 use std::time::Duration;
 
-use keel_proof::SiteId;
+use keel_proof::{Op, Settings, SiteId};
 
 use crate::check::{Verdict, Violation};
-use crate::{Detail, Dice, Shape, Sim};
+use crate::{Ask, Detail, Dice, Shape, Sim};
 use load::Load;
 use mischief::Mischief;
 
@@ -39,6 +39,7 @@ pub fn storm(seed: u64, detail: Detail) -> Report {
     report.verdict = without_panic(|| {
         let mut dice = Dice::new(seed);
         let mut sim = Sim::new(dice.within(0..u64::MAX), shape(&mut dice), detail);
+        limit_history(&mut sim, &mut Dice::new(!seed));
         rage(&mut sim, &mut dice);
         let calm = sim.check().and_then(|()| calm::recover(&mut sim)).and_then(|recovery| {
             report.recovery = recovery;
@@ -72,6 +73,16 @@ fn shape(dice: &mut Dice) -> Shape {
         shape.spares = sites.into_iter().take(dice.pick(&[1, 1, 2])).collect();
     }
     shape
+}
+
+/// In some storms, old versions expire and their content is collected meanwhile.
+fn limit_history(sim: &mut Sim, dice: &mut Dice) {
+    if dice.percent(20) {
+        let limits = [(None, Some(0)), (None, Some(3)), (Some(2), None), (Some(30), Some(20))];
+        let (keep_seconds, keep_versions) = dice.pick(&limits);
+        let settings = Settings { keep_seconds, keep_versions, quota: None };
+        sim.call(0, Ask::Administer(sim.file(""), Op::Configure(settings)));
+    }
 }
 
 /// Users' bursts and faults, each at random times.

@@ -69,6 +69,10 @@ impl SimulatedDisk {
         Self { log: self.log.copy(), contents: Arc::new(Mutex::new(self.contents.lock().clone())) }
     }
 
+    pub fn log_contains(&self, bytes: &[u8]) -> bool {
+        self.log.contain(bytes)
+    }
+
     pub fn open_log(&self) -> (Log<MemoryFiles>, Vec<Blob>) {
         Log::open(self.log.clone(), SEGMENT_BYTES, |id| self.holds(id)).expect("memory does not fail")
     }
@@ -87,7 +91,7 @@ impl SimulatedDisk {
     pub fn apply(&self, write: &Write) {
         let contents = &mut *self.contents.lock();
         match write {
-            Write::Record(_) | Write::Mark | Write::Forget => {}
+            Write::Record(_) | Write::Mark | Write::Forget | Write::Shred => {}
             Write::Chunk(id, bytes) => {
                 assert_eq!(Hash::of_bytes(bytes), id.hash, "a writer checks a chunk's hash");
                 let chunk = contents.chunks.entry(*id).or_default();

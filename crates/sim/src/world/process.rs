@@ -196,6 +196,7 @@ impl Process {
                     Write::Record(record) => self.log.append(record.clone()),
                     Write::Mark => self.log.mark(),
                     Write::Forget => self.log.forget(),
+                    Write::Shred => self.log.shred(),
                     Write::Chunk(id, _) => self.log.accompany(*id),
                     _ => {}
                 }

@@ -9,7 +9,9 @@ use keel_machine::Disk;
 use keel_proof::KeyRange;
 use keel_proof::catalog::{Fact, Project, Record};
 use keel_proof::content::ChunkId;
-use keel_proof::{Answer, Command, Directory, Key, Op, Order, Outcome, ProjectId, Right, RingId, ServerId};
+use keel_proof::{
+    Answer, Command, Directory, Key, Op, Order, Outcome, ProjectId, Right, RingId, ServerId, VotingKeys,
+};
 use keel_proof::{Epoch, Position, SiteId, Verifier, VersionNumber};
 
 use super::agenda::Agenda;
@@ -68,7 +70,7 @@ impl Sim {
     fn found_primaries(&mut self) {
         for host in self.hosts.iter().filter(|host| self.shape.primaries().contains(&host.server)) {
             let (mut log, _) = host.disk.open_log();
-            log.append(keel_ring::first_record(&key("voting", host.server.0)));
+            log.append(keel_ring::first_record(&VotingKeys::make(|kind| key(kind, host.server.0))));
             log.write().and_then(|()| log.sync()).expect("memory does not fail");
         }
     }
@@ -218,6 +220,15 @@ impl Sim {
         self.hosts[server.0 as usize].disk.holds(&ChunkId { project, hash })
     }
 
+    /// Whether the thief of this server's disk would find the key.
+    pub fn has_on_disk(&self, server: ServerId, key: &keel_proof::SecretKey) -> bool {
+        self.hosts[server.0 as usize].disk.log_contains(&key.seed())
+    }
+
+    pub fn committee(&self, ring: RingId) -> &keel_proof::Committee {
+        self.witness.committee(ring)
+    }
+
     pub fn holds_nothing_of(&self, server: ServerId, project: ProjectId) -> bool {
         let kept = self.hosts[server.0 as usize].disk.kept_after(None, usize::MAX);
         kept.iter().all(|(chunk, _)| chunk.project != project)
@@ -229,7 +240,7 @@ impl Sim {
         self.history
             .calls
             .iter()
-            .flat_map(|call| check::saved_chunks(&self.history, call))
+            .flat_map(|call| check::saved_chunks(&self.history, call, self.now()))
             .all(|id| disk.holds(&id))
     }
 
@@ -269,6 +280,6 @@ impl Sim {
         let Ask::Save(key, ..) = &self.history.original(call).ask else { return Ok(()) };
         let keepers = self.witness.keepers(key, epoch);
         let disk_of = |server: ServerId| &self.hosts[server.0 as usize].disk;
-        check::kept(&check::saved_chunks(&self.history, call), &keepers, disk_of, &self.suspects)
+        check::kept(&check::saved_chunks(&self.history, call, self.now()), &keepers, disk_of, &self.suspects)
     }
 }

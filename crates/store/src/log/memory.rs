@@ -37,6 +37,12 @@ impl MemoryFiles {
         Self(Arc::new(Mutex::new(self.0.lock().clone())))
     }
 
+    /// Whether these bytes are in some file, where a thief would find them.
+    pub fn contain(&self, bytes: &[u8]) -> bool {
+        let memory = self.0.lock();
+        memory.names.values().any(|file| memory.files[*file].bytes.windows(bytes.len()).any(|it| it == bytes))
+    }
+
     /// Lets this many more changes succeed, so that a caller stops in the middle of a step. `None` is all.
     pub fn fail_after(&self, changes: Option<u32>) {
         self.0.lock().fuse = changes;

@@ -8,6 +8,7 @@
 //! - A group lists the chunks written with it, which are synced at the same time in another file. A last
 //!   group whose chunks did not survive counts as torn.
 //! - A segment gets its name only once its header and first group are synced.
+//! - Forgotten records linger, in a segment that is still in use or is kept for reuse, unless they are shredded.
 //!
 //! The disk is trusted to write a 512-byte sector whole or not at all.
 
@@ -46,6 +47,10 @@ pub struct Log<F> {
     chain: Hash,
     written: u64,
     mark: u64,
+    /// A segment that begins before this record is never reused.
+    shred_below: u64,
+    /// Spares that are to be removed instead.
+    shredded: Vec<u64>,
     /// What was appended since the last write.
     next: Group,
     in_flight: Option<Flight>,
@@ -82,6 +87,8 @@ impl<F: Files> Log<F> {
             chain: found.chain,
             written: found.floor + found.records.len() as u64,
             mark: found.floor,
+            shred_below: 0,
+            shredded: Vec::new(),
             next: Group { floor: found.floor, ..Group::default() },
             in_flight: None,
         };
@@ -113,6 +120,12 @@ impl<F: Files> Log<F> {
         self.next.floor = self.mark;
     }
 
+    /// Once the records appended so far are forgotten, every file that ever held one is removed.
+    pub fn shred(&mut self) {
+        self.shred_below = self.written + self.next.records.len() as u64;
+        self.shredded.append(&mut self.spares);
+    }
+
     /// Writes what was appended as one group, if there is any record.
     pub fn write(&mut self) -> io::Result<()> {
         assert!(self.in_flight.is_none(), "one group is in flight at a time");
@@ -120,8 +133,11 @@ impl<F: Files> Log<F> {
             self.next.chunks.clear();
             return Ok(());
         }
+        let closed = |last: &Header| last.first_record < self.shred_below && self.shred_below <= self.written;
         match self.segments.back() {
-            Some(last) if last.synced < self.segment_bytes => self.write_group(last.number, last.synced),
+            Some(last) if last.synced < self.segment_bytes && !closed(last) => {
+                self.write_group(last.number, last.synced)
+            }
             _ => self.start_segment(),
         }
     }
@@ -186,8 +202,11 @@ impl<F: Files> Log<F> {
 
     fn retire_below(&mut self, floor: u64) -> io::Result<()> {
         while self.segments.get(1).is_some_and(|second| second.first_record <= floor) {
-            self.spares.extend(self.segments.pop_front().map(|oldest| oldest.number));
+            let reusable = self.segments[0].first_record >= self.shred_below;
+            let heap = if reusable { &mut self.spares } else { &mut self.shredded };
+            heap.extend(self.segments.pop_front().map(|oldest| oldest.number));
         }
-        self.spares.drain(SPARES.min(self.spares.len())..).try_for_each(|spare| self.files.remove(spare))
+        let surplus = self.spares.drain(SPARES.min(self.spares.len())..);
+        surplus.chain(self.shredded.drain(..)).try_for_each(|file| self.files.remove(file))
     }
 }

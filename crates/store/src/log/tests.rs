@@ -33,6 +33,7 @@ enum Step {
     Append,
     Mark,
     Forget,
+    Shred,
     Commit,
     /// Stops a commit after so many changes, and the recovery too, then loses power or only the process.
     Crash {
@@ -46,7 +47,7 @@ fn step() -> impl Strategy<Value = Step> {
     let lost = prop::option::of(prop::collection::vec(any::<bool>(), 1..12));
     let crash =
         (0..9u32, 0..6u32, lost).prop_map(|(commit, recovery, lost)| Step::Crash { commit, recovery, lost });
-    prop_oneof![8 => Just(Step::Append), 1 => Just(Step::Mark), 1 => Just(Step::Forget), 4 => Just(Step::Commit), 2 => crash]
+    prop_oneof![8 => Just(Step::Append), 1 => Just(Step::Mark), 1 => Just(Step::Forget), 1 => Just(Step::Shred), 4 => Just(Step::Commit), 2 => crash]
 }
 
 proptest! {
@@ -68,6 +69,7 @@ proptest! {
                     mark = appended.len();
                     log.mark();
                 }
+                Step::Shred => log.shred(),
                 Step::Forget => {
                     floor = mark;
                     log.forget();
@@ -173,4 +175,33 @@ fn a_later_format_is_refused_and_left_alone() {
     let error = Log::open(files.clone(), SEGMENT_BYTES, |_| true).err().unwrap();
     assert_eq!(error.kind(), io::ErrorKind::Unsupported);
     assert_eq!(files.list().unwrap(), [1]);
+}
+
+#[test]
+fn shredded_records_are_in_no_file_once_they_are_forgotten() {
+    let secret = b"the seed of a key that was given up";
+    let checkpoint = |log: &mut Log<MemoryFiles>| {
+        log.mark();
+        log.append(record(0));
+        log.forget();
+        commit(log).unwrap();
+    };
+    // With none before it the secret is in the live segment alone. With many it is in spares too.
+    for before in [0, 30] {
+        let (files, mut log) = filled(0);
+        for number in 0..before {
+            log.append([&record(number)[..], secret].concat().into());
+            commit(&mut log).unwrap();
+        }
+        log.append(secret.to_vec().into());
+        checkpoint(&mut log);
+        checkpoint(&mut log);
+        assert!(files.contain(secret), "forgetting is not enough");
+
+        log.shred();
+        checkpoint(&mut log);
+        checkpoint(&mut log);
+        assert!(!files.contain(secret));
+        assert_eq!(open(&files).1, [record(0)]);
+    }
 }

@@ -39,7 +39,7 @@ impl Server {
             administrators: Administrators { keys: Default::default(), threshold: 1 },
             sites: Vec::new(),
             servers: Vec::new(),
-            rings: vec![RingPlan { ring: RING, members: (0..4).map(member).collect() }],
+            rings: vec![RingPlan { ring: RING, appointment: None, members: (0..4).map(member).collect() }],
         };
         let directory = Directory::new(founding).unwrap();
         Self { folder: tempfile::tempdir().unwrap(), config: Config::new(role), directory }

@@ -73,7 +73,9 @@ fn found(secondaries_per_site: u32) -> Directory {
         administrators: Administrators { keys: [key("administrator", 0).public()].into(), threshold: 1 },
         sites: sites().map(site).collect(),
         servers: (0..SITES * (1 + secondaries_per_site)).map(server).collect(),
-        voting: (0..SITES).map(|id| (ServerId(id), key("voting", id.into()).public())).collect(),
+        voting: (0..SITES)
+            .map(|id| (ServerId(id), keel_proof::VotingKeys::make(|_| key("voting", id.into())).public()))
+            .collect(),
     };
     Directory::new(layout.found().unwrap()).unwrap()
 }

@@ -31,6 +31,8 @@ fn requests(pins: &mut Pins) {
         Op::Erase(NUMBER),
         Op::Close,
         Op::Split(mandate()),
+        Op::NextKeys(vec![USER]),
+        Op::Appoint(vec![order()]),
     ]);
     pins.variants([Condition::Always, Condition::Absent, condition]);
     pins.variants([

@@ -85,6 +85,7 @@ pub fn committee() -> Committee {
         range: range(),
         first_view: VIEW,
         recovered_from,
+        appointment: Some(HASH),
         members,
     }
 }
@@ -138,8 +139,8 @@ pub fn freshness() -> Option<Freshness> {
 }
 
 pub fn evidence() -> Evidence {
-    let votes = [(HASH, seal()), (CLUSTER.0, seal())];
-    Evidence { ring: RING, epoch: EPOCH, culprit: SERVER, phase: Phase::Commit, position: POSITION, votes }
+    let vote = |head| (Claim::Vote(Phase::Commit, Ballot { position: POSITION, head }), seal());
+    Evidence { ring: RING, epoch: EPOCH, culprit: SERVER, claims: [vote(HASH), vote(CLUSTER.0)] }
 }
 
 pub fn site() -> Site {
@@ -152,7 +153,7 @@ pub fn server() -> Server {
 }
 
 pub fn plan() -> RingPlan {
-    RingPlan { ring: RING, members: vec![MEMBER] }
+    RingPlan { ring: RING, appointment: None, members: vec![MEMBER] }
 }
 
 pub fn founding() -> Founding {
@@ -193,6 +194,7 @@ pub fn tip() -> Tip {
 
 pub fn report() -> Report {
     let seat = SeatReport {
+        voting: USER,
         ring: RING,
         successions: successions(),
         certificate: Some(certificate()),
@@ -204,7 +206,7 @@ pub fn report() -> Report {
         updates: 3,
     };
     Report {
-        voting: USER,
+        voting: VotingKeys { rings: USER, catalog: USER },
         seats: vec![seat],
         doubts: vec![Doubt { server: SERVER, failed: 1, evasive: true }],
     }

@@ -24,7 +24,7 @@ struct Mutant {
     caught_by: Test,
 }
 
-/// Written as `crate/target/name`, where the target is one under the crate's `tests/`.
+/// Written as `crate/target/name`, where the target is `lib`, or one under the crate's `tests/`.
 #[derive(Deserialize)]
 #[serde(try_from = "String")]
 struct Test {
@@ -86,10 +86,15 @@ mod tests {
             assert!(patch::apply(&code, &find, &put).is_ok(), "{}", stale("its patch does not apply"));
 
             let (module, function) = caught_by.name.rsplit_once("::").unzip();
-            let target = crates.join(&caught_by.package).join("tests").join(&caught_by.target);
-            let tests = module.map_or(target.clone(), |module| target.join(module)).with_extension("rs");
+            let folder =
+                if caught_by.target == "lib" { "src".into() } else { format!("tests/{}", caught_by.target) };
+            let target = crates.join(&caught_by.package).join(folder);
+            let tests = module.map_or(target.clone(), |module| target.join(module.replace("::", "/")));
+            // A module of tests may lie within its parent's file.
+            let files = tests.ancestors().take(2).map(|module| module.with_extension("rs"));
             let heading = format!("fn {}(", function.unwrap_or(&caught_by.name));
-            let found = fs::read_to_string(tests).is_ok_and(|tests| tests.contains(&heading));
+            let found =
+                files.flat_map(fs::read_to_string).next().is_some_and(|tests| tests.contains(&heading));
             assert!(found, "{}", stale("its test is gone"));
         }
     }

@@ -38,7 +38,9 @@ impl Scratch {
     pub fn passes(&self, Test { package, target, name }: &Test) -> anyhow::Result<bool> {
         let output = cargo_command()
             .current_dir(&self.0)
-            .args(["test", "--package", &format!("keel-{package}"), "--test", target, "--", "--exact", name])
+            .args(["test", "--package", &format!("keel-{package}")])
+            .args(if target == "lib" { vec!["--lib"] } else { vec!["--test", target] })
+            .args(["--", "--exact", name])
             .env("CARGO_TARGET_DIR", self.0.join("target"))
             .envs([("CARGO_PROFILE_DEV_OPT_LEVEL", "0"), ("CARGO_PROFILE_DEV_DEBUG", "false")])
             .output()

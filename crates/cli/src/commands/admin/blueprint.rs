@@ -6,7 +6,7 @@ use std::net::IpAddr;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
-use keel_proof::{Administrators, PublicKey, Role, Server, ServerId, Site, SiteId};
+use keel_proof::{Administrators, PublicKey, Role, Server, ServerId, Site, SiteId, VotingKeys};
 use keel_server::Config;
 use serde::Deserialize;
 
@@ -38,19 +38,19 @@ struct Listed {
     config: toml::Table,
 }
 
-/// The public halves of what `keel admin prepare` made. A primary has a voting key too.
+/// The public halves of what `keel admin prepare` made. A primary has voting keys too.
 #[derive(Clone, Copy, Deserialize)]
 #[serde(try_from = "String")]
 pub struct Keys {
     pub identity: PublicKey,
-    pub voting: Option<PublicKey>,
+    pub voting: Option<VotingKeys>,
 }
 
 /// The file's sites and servers, with numbers.
 pub struct Numbered {
     pub sites: Vec<Site>,
     pub servers: Vec<Server>,
-    pub voting: BTreeMap<ServerId, PublicKey>,
+    pub voting: BTreeMap<ServerId, VotingKeys>,
 }
 
 fn usual_folder() -> PathBuf {
@@ -193,7 +193,7 @@ fn check_name(name: &str) -> Result<()> {
 impl fmt::Display for Keys {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self.voting {
-            Some(voting) => write!(f, "primary:{}:{voting}", self.identity),
+            Some(VotingKeys { rings, catalog }) => write!(f, "primary:{}:{rings}:{catalog}", self.identity),
             None => write!(f, "secondary:{}", self.identity),
         }
     }
@@ -205,8 +205,9 @@ impl TryFrom<String> for Keys {
     fn try_from(text: String) -> Result<Self, Self::Error> {
         let key = |text: &str| text.parse::<PublicKey>().ok().filter(|key| !key.is_weak());
         let keys = || match Vec::from_iter(text.split(':'))[..] {
-            ["primary", identity, voting] => {
-                Some(Self { identity: key(identity)?, voting: Some(key(voting)?) })
+            ["primary", identity, rings, catalog] => {
+                let voting = VotingKeys { rings: key(rings)?, catalog: key(catalog)? };
+                Some(Self { identity: key(identity)?, voting: Some(voting) })
             }
             ["secondary", identity] => Some(Self { identity: key(identity)?, voting: None }),
             _ => None,

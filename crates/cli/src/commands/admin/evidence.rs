@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result};
 use keel_admin::Exhibit;
 use keel_client::Profile;
-use keel_proof::{Directory, Document, Evidence, Roster};
+use keel_proof::{Ballot, Claim, Directory, Document, Evidence, Roster};
 use serde_json::json;
 
 use super::console::Console;
@@ -64,17 +64,17 @@ fn check(file: &Path, cluster: Option<&Path>) -> Result<()> {
     Ok(())
 }
 
-fn charge(
-    directory: &Directory,
-    Evidence { ring, epoch, culprit, position, votes, .. }: &Evidence,
-) -> String {
-    format!(
-        "{} signed both {:.8} and {:.8} at height {} of {}, in view {} of epoch {epoch}",
-        directory.server_name(*culprit),
-        votes[0].0,
-        votes[1].0,
-        position.height,
-        words::ring(directory, *ring),
-        position.view,
-    )
+fn charge(directory: &Directory, Evidence { ring, epoch, culprit, claims }: &Evidence) -> String {
+    let ballot = |Ballot { position, head }| {
+        format!("{head:.8} at height {} in view {}", position.height, position.view)
+    };
+    let [one, other] = claims.each_ref().map(|(claim, _)| match *claim {
+        Claim::Vote(_, voted) => format!("a vote for {}", ballot(voted)),
+        Claim::ViewChange { view, lock } => {
+            format!("a change to view {view} that names {}", lock.map_or("no head".into(), ballot))
+        }
+        other => format!("{other:?}"),
+    });
+    let (name, ring) = (directory.server_name(*culprit), words::ring(directory, *ring));
+    format!("{name} signed both {one} and {other}, in epoch {epoch} of {ring}")
 }

@@ -8,7 +8,7 @@ use anyhow::{Context, Result, ensure};
 use keel_admin::Survey;
 use keel_net::random_key;
 use keel_proof::catalog::Record;
-use keel_proof::{Directory, Document, Layout, RingId, RingPlan, Role, SecretKey, Server, ServerId, SiteId};
+use keel_proof::{Directory, Document, Layout, RingId, RingPlan, Role, Server, ServerId, SiteId, VotingKeys};
 use keel_server::Folder;
 
 use super::blueprint::{Blueprint, Keys, Numbered};
@@ -45,9 +45,9 @@ pub struct Remove {
 }
 
 pub fn prepare(args: &Prepare) -> Result<()> {
-    let (identity, voting) = (random_key(), (!args.secondary).then(random_key));
+    let (identity, voting) = (random_key(), (!args.secondary).then(|| VotingKeys::make(|_| random_key())));
     Folder::new(&args.folder).create(&identity, voting.as_ref())?;
-    say!("{}", Keys { identity: identity.public(), voting: voting.as_ref().map(SecretKey::public) });
+    say!("{}", Keys { identity: identity.public(), voting: voting.as_ref().map(VotingKeys::public) });
     Ok(())
 }
 
@@ -166,7 +166,7 @@ fn missing_rings(old: &Directory, wanted: &Numbered, survey: &Survey) -> Vec<Rin
     let missing =
         rings.filter(|plan| old.rings_for(plan.members[0].site, (plan.members.len() / 3) as u8).is_empty());
     let ids = (old.rings.keys().max().map_or(0, |last| last.0) + 1..).map(RingId);
-    ids.zip(missing).map(|(ring, plan)| RingPlan { ring, ..plan }).collect()
+    ids.zip(missing).map(|(ring, plan)| RingPlan { ring, appointment: old.appointment(), ..plan }).collect()
 }
 
 pub async fn remove(console: &Console, args: &Remove) -> Result<()> {

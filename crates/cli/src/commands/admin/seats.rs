@@ -56,6 +56,9 @@ pub async fn rebalance(console: &Console, args: &Rebalance) -> Result<()> {
 }
 
 pub async fn announce(console: &Console) -> Result<()> {
+    if console.directory().appointment().is_some() {
+        super::users::retire_administrators(console).await?;
+    }
     console.operator.carry_out(&console.keyring, &[], |_| {}).await?;
     say!("The catalog knows the members of every ring that is running.");
     Ok(())

@@ -115,8 +115,24 @@ pub async fn rotate(console: &Console, args: &Rotate) -> Result<()> {
     say!("{}", words::record(console.directory(), &record));
     console.confirm("Go ahead?")?;
     console.operator.publish(&console.keyring, vec![record]).await?;
+    console.desk.remember()?;
+    retire_administrators(console).await?;
     say!(
-        "Done. Now destroy the keys that were retired: enough of them together could still forge a recovery."
+        "Done. No ring obeys the retired keys. Destroy them even so: they could deceive a client that has not heard."
+    );
+    Ok(())
+}
+
+/// Ends each ring's epoch, if retired administrators have a say in it, and tells the catalog.
+pub async fn retire_administrators(console: &Console) -> Result<()> {
+    let missed = console.operator.spread_appointment().await?;
+    for (ring, error) in &missed {
+        eprintln!("keel: {}: {error}", words::ring(console.directory(), *ring));
+    }
+    console.operator.announce_appointment().await?;
+    ensure!(
+        missed.is_empty(),
+        "retired keys can still take those rings over; when they are back, run `keel admin announce`"
     );
     console.desk.remember()
 }

@@ -13,7 +13,7 @@ use std::path::{self, Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use keel_client::Profile;
 use keel_net::{entropy, random_key};
-use keel_proof::{Administrators, Layout, Role, Server, ServerId, Site, SiteId};
+use keel_proof::{Administrators, Layout, Role, Server, ServerId, Site, SiteId, VotingKeys};
 use keel_server::{Config, Folder};
 
 /// Where the user is.
@@ -62,7 +62,7 @@ fn found(folder: &Path, home: &Path) -> Result<Profile> {
         (0..).zip(free_addresses(sites.len() * ROLES.len())?).zip(places)
     {
         let (id, name, identity) = (ServerId(id), format!("{}-{role_name}", site.name), random_key());
-        let voting_key = (role == Role::Primary).then(random_key);
+        let voting_key = (role == Role::Primary).then(|| VotingKeys::make(|_| random_key()));
         server_folder(folder, &name).create(&identity, voting_key.as_ref())?;
         voting.extend(voting_key.map(|key| (id, key.public())));
         servers.push(Server { id, name, site: site.id, role, address, identity: identity.public() });

@@ -250,6 +250,11 @@ impl Judge<'_> {
             self.find(Severity::Degraded, true, Some(ring), text.into());
         }
         let announced = surveyed.lineage.committee_at(self.operator.announced(ring));
+        let believed = if ring == RingId::CATALOG { Some(committee) } else { announced.map(|it| &**it) };
+        if believed.is_some_and(|it| it.appointment != directory.appointment()) {
+            let text = "retired administrators could still take it over; run `keel admin announce`";
+            self.find(Severity::Degraded, true, Some(ring), text.into());
+        }
         if ring != RingId::CATALOG && announced.is_some_and(|it| !it.servers().eq(committee.servers())) {
             let text = "the catalog does not know its members yet; run `keel admin announce`";
             self.find(Severity::Degraded, true, Some(ring), text.into());

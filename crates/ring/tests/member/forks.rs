@@ -1,0 +1,66 @@
+//! Beyond the promise: members 0 and 1 both lie. They commit a head, and then begin a view without it.
+
+use keel_proof::Phase::{Commit, Prepare};
+use keel_proof::{Head, Lineage, ServerId, Verifier};
+use keel_wire::ring::ToMember;
+
+use crate::stage::Stage;
+
+/// Those against whom the member has shown evidence that anyone can check.
+fn culprits(stage: &Stage) -> Vec<u32> {
+    let lineage = Lineage::new(stage.peers.rules.committee.clone());
+    let proven = |message: &ToMember| match message {
+        ToMember::Evidence(proof) => Verifier::default().evidence(&lineage, (**proof).clone()).ok(),
+        _ => None,
+    };
+    let mut culprits = Vec::from_iter(stage.said().filter_map(proven).map(|proof| proof.culprit.0));
+    culprits.dedup();
+    culprits
+}
+
+fn with_a_certificate() -> (Stage, Head) {
+    let mut stage = Stage::new(3);
+    let [saved] = stage.chain(0);
+    stage.propose(0, &saved);
+    stage.votes(&[0, 1], Prepare, 0, &saved);
+    stage.votes(&[0, 1], Commit, 0, &saved);
+    assert_eq!(stage.final_head().as_ref(), Some(&saved));
+    (stage, saved)
+}
+
+fn begin_a_view_from_nothing(stage: &mut Stage) {
+    stage.hear(1, stage.peers.new_view(1, &[(0, None), (1, None), (2, None)], None));
+}
+
+#[test]
+fn a_view_that_drops_a_certified_head_names_those_who_committed_it() {
+    let (mut stage, _) = with_a_certificate();
+    begin_a_view_from_nothing(&mut stage);
+    assert_eq!(culprits(&stage), [0, 1]);
+}
+
+#[test]
+fn an_honest_change_of_view_names_nobody() {
+    let (mut stage, saved) = with_a_certificate();
+    let lock = stage.lock(0, &saved);
+    stage.hear(1, stage.peers.new_view(1, &[(0, lock.clone()), (1, lock.clone()), (2, None)], lock));
+    let later = stage.child(&saved, 1);
+    let votes = [(2, stage.peers.vote(2, Prepare, 0, &saved)), (2, stage.peers.vote(2, Commit, 1, &later))];
+    stage.hear(0, ToMember::Hearsay(votes.map(|(by, vote)| (ServerId(by), vote)).into()));
+    assert_eq!(culprits(&stage), []);
+}
+
+#[test]
+fn the_two_sides_of_a_fork_name_the_liars_when_they_meet() {
+    let (mut this_side, _) = with_a_certificate();
+    let mut that_side = Stage::new(2);
+    begin_a_view_from_nothing(&mut that_side);
+
+    let [rival, _] = this_side.chain(1);
+    let mut standing = this_side.standing();
+    standing.lock = Some(this_side.peers.quorum(&[0, 1, 2], Prepare, 1, &rival));
+    this_side.answer(&[2], standing);
+    let hearsay = this_side.said().find(|message| matches!(message, ToMember::Hearsay(_)));
+    that_side.hear(3, hearsay.expect("it shows its certificate").clone());
+    assert_eq!(culprits(&that_side), [0, 1]);
+}

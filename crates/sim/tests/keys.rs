@@ -1,0 +1,154 @@
+//! Keys that are stolen after their time: those of the catalog's past epochs, and of retired administrators.
+
+use std::time::Duration;
+
+use keel_client::core::Recency;
+use keel_proof::catalog::Record;
+use keel_proof::*;
+use keel_sim::{Ask, Detail, Shape, Sim, key};
+
+const CATALOG: RingId = RingId::CATALOG;
+const RING: RingId = RingId(1);
+
+/// Two checkpoints, and then a write.
+const ERASING: Duration = Duration::from_secs(25);
+
+fn cluster() -> Sim {
+    let mut sim = Sim::new(1, Shape { spares: vec![SiteId(0)], ..Shape::tolerating(1) }, Detail::Faults);
+    sim.run_for(Duration::from_secs(3));
+    sim
+}
+
+fn submit(sim: &mut Sim, ring: RingId, op: Op) -> Outcome {
+    let key = sim.range(ring).start.clone();
+    sim.call(0, Ask::Administer(key, op)).outcome().expect("the ring answers")
+}
+
+#[track_caller]
+fn works(sim: &mut Sim) {
+    let save = Ask::Save(sim.file("file"), vec![1].into(), Condition::Always);
+    assert!(matches!(sim.call(1, save).outcome(), Some(Outcome::Saved(_))));
+    assert!(sim.call(1, Ask::List(ProjectId::CATALOG, Recency::Fresh)).told().is_some());
+    assert_eq!(sim.check(), Ok(()));
+}
+
+fn lose_a_disk(sim: &mut Sim, server: ServerId) {
+    let epoch = sim.committee(CATALOG).epoch;
+    sim.wipe(server);
+    sim.start(server);
+    let since = sim.now();
+    assert!(sim.run_until(Duration::from_secs(20), |sim| sim.has_voted_since(server, since)));
+    assert_eq!(sim.committee(CATALOG).epoch, epoch.next());
+}
+
+#[test]
+fn no_disk_keeps_a_key_of_the_catalogs_last_epoch() {
+    let mut sim = cluster();
+    let founders = sim.committee(CATALOG).clone();
+    let stolen = |sim: &Sim| (0..4).filter(|n| sim.has_on_disk(ServerId(*n), &key("catalog", *n))).count();
+    assert!(founders.members.iter().all(|it| it.voting == key("catalog", it.server.0).public()));
+    assert_eq!(stolen(&sim), 4);
+
+    let job = sim.operate(async |operator| {
+        let moves = operator.plan_replacement(&operator.survey().await, &[ServerId(0)])?;
+        let of_catalog = Vec::from_iter(moves.into_iter().filter(|it| it.seating.ring == CATALOG));
+        operator.carry_out(&vec![key("administrator", 0)], &of_catalog, |_| {}).await
+    });
+    sim.finish(&job, Duration::from_secs(90)).expect("the job ends").unwrap();
+    sim.run_for(ERASING);
+
+    // The leaver too, though it still sits in the other ring.
+    assert!(sim.members(RING).contains(&ServerId(0)));
+    assert_eq!(stolen(&sim), 0);
+    works(&mut sim);
+}
+
+#[test]
+fn a_member_that_is_down_has_a_new_key_in_each_epoch_and_votes_when_it_is_back() {
+    let mut sim = Sim::new(1, Shape::tolerating(2), Detail::Faults);
+    sim.run_for(Duration::from_secs(3));
+    let (absent, mut keys) =
+        (ServerId(6), Vec::from_iter(sim.committee(CATALOG).members.iter().map(|it| it.voting)));
+    sim.cut_power(absent);
+    for server in 1..4 {
+        lose_a_disk(&mut sim, ServerId(server));
+        for member in &sim.committee(CATALOG).members {
+            assert!(!keys.contains(&member.voting), "{member:?}");
+            keys.push(member.voting);
+        }
+    }
+    let (epoch, since) = (sim.committee(CATALOG).epoch, sim.now());
+    sim.start(absent);
+    assert!(sim.run_until(Duration::from_secs(20), |sim| sim.has_voted_since(absent, since)));
+    sim.run_for(ERASING);
+    assert!(sim.committee(CATALOG).epoch == epoch && !sim.has_on_disk(absent, &key("catalog", absent.0)));
+    works(&mut sim);
+}
+
+const DONE: Outcome = Outcome::Saved(VersionNumber(0));
+
+fn rotation(sim: &Sim, generation: u64, from: u32, to: u32) -> Order {
+    let (old, new) = (key("administrator", from), key("administrator", to));
+    let record = Record::Administrators(Administrators { keys: [new.public()].into(), threshold: 1 });
+    let command = Command::Publish(vec![(VersionNumber(generation), record)]);
+    Order::new(sim.directory.cluster, command).signed_by(&old).signed_by(&new)
+}
+
+fn successions(sim: &mut Sim, ring: RingId) -> Vec<Succession> {
+    let job = sim
+        .operate(async move |operator| operator.survey().await.rings[&ring].lineage.since(Epoch(0)).to_vec());
+    sim.finish(&job, Duration::from_secs(5)).unwrap()
+}
+
+/// What `keel admin rotate` does, with the last of these changes.
+fn rotate(sim: &mut Sim, rotations: &[Order]) {
+    assert_eq!(submit(sim, CATALOG, Op::Order(Box::new(rotations.last().unwrap().clone()))), DONE);
+    assert_eq!(submit(sim, CATALOG, Op::Appoint(rotations.to_vec())), DONE);
+    sim.run_for(Duration::from_secs(1));
+    let epochs = successions(sim, CATALOG);
+    assert_eq!(submit(sim, RING, Op::FollowCatalog(epochs)), DONE);
+    assert_eq!(submit(sim, RING, Op::Appoint(rotations.to_vec())), DONE);
+    let job = sim.operate(async |operator| operator.announce_appointment().await);
+    sim.finish(&job, Duration::from_secs(20)).expect("the job ends").unwrap();
+}
+
+/// Whether the catalog takes a recovery of the ring that this administrator signs, and so tells it to every client.
+fn takes_over(sim: &mut Sim, signer: u32, rotations: &[Order]) -> bool {
+    let told = sim.call(0, Ask::List(sim.projects[0], Recency::Fresh)).told().cloned();
+    let Some(keel_sim::Told::Found(found, _)) = told else { panic!("the ring is read") };
+    let last = found.certificate.head.clone();
+    let next = Committee { recovered_from: Some(last.hash()), ..sim.committee(RING).successor(View(0)) };
+    let command = Command::Recover { last: Box::new(last), next: Box::new(next) };
+    let order = Order::new(sim.directory.cluster, command).signed_by(&key("administrator", signer));
+    let mandate = Mandate { charter: sim.directory.founding.charter(), rotations: rotations.to_vec(), order };
+    let successions = vec![Succession::Recovery(Box::new(mandate))];
+    submit(sim, CATALOG, Op::Announce { ring: RING, successions }) == DONE
+}
+
+#[test]
+fn retired_administrators_cannot_recover_a_ring() {
+    let mut sim = cluster();
+    let (there, back) = (rotation(&sim, 1, 0, 1), rotation(&sim, 2, 1, 0));
+    rotate(&mut sim, std::slice::from_ref(&there));
+    works(&mut sim);
+    let forged = rotation(&sim, 1, 0, 9);
+    assert!(!takes_over(&mut sim, 0, &[]) && !takes_over(&mut sim, 9, &[forged]));
+
+    // Nor by showing their own appointment again, once their predecessors are back.
+    let both = [there.clone(), back.clone()];
+    rotate(&mut sim, &both);
+    assert!(!takes_over(&mut sim, 1, &both[..1]) && !takes_over(&mut sim, 1, &[there.clone(), back, there]));
+    assert!(takes_over(&mut sim, 0, &both), "the recovery is a good one");
+}
+
+#[test]
+fn a_change_of_administrators_that_the_catalog_never_took_binds_no_ring() {
+    let mut sim = cluster();
+    let given_up = vec![rotation(&sim, 1, 0, 9)];
+    for ring in [CATALOG, RING] {
+        assert_eq!(
+            submit(&mut sim, ring, Op::Appoint(given_up.clone())),
+            Outcome::Refused(Refusal::Outdated)
+        );
+    }
+}
