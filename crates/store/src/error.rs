@@ -9,6 +9,8 @@ pub enum Error {
     Locked(PathBuf),
     #[error("{0} already holds a vote log: found a server only in a new folder")]
     Founded(PathBuf),
+    #[error("the working directory is gone: `cd` to another, and start the server again")]
+    Homeless,
     #[error("cannot use {folder}: {source}")]
     Format { folder: PathBuf, source: io::Error },
     #[error("the disk under {0} is full: free some space and start the server again; nothing saved is lost")]

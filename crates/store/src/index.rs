@@ -61,10 +61,6 @@ pub struct Batch<'a> {
 
 impl Index {
     pub fn open(folder: PathBuf, device: Device, memory_bytes: u64) -> io::Result<Self> {
-        // The library panics without one, which would look like damage.
-        let homeless =
-            |why: io::Error| io::Error::new(why.kind(), "the working directory is gone; `cd` to another");
-        std::env::current_dir().map_err(homeless)?;
         let folder = Arc::new(folder);
         let attempt = || Self::open_as_is(Arc::clone(&folder), device, memory_bytes).map_err(to_io);
         let why = match panic::catch_unwind(AssertUnwindSafe(attempt)) {

@@ -109,6 +109,8 @@ impl Store {
         report: impl Fn(Completion) + Send + Sync + 'static,
     ) -> Result<(Self, Recovered), Error> {
         let at = |error| Error::at(folder, error);
+        // The index's library panics without one, which would look like damage.
+        std::env::current_dir().map_err(|_| Error::Homeless)?;
         let _lock = lock(folder)?;
         let shared = Arc::new(Shared::open(folder, config, Box::new(report)).map_err(at)?);
         let (index, nodes) = (shared.index.clone(), Arc::clone(&shared.nodes));
