@@ -16,6 +16,7 @@ mod committee;
 mod directory;
 mod document;
 mod evidence;
+mod familiar;
 mod founding;
 mod fresh;
 mod hash;

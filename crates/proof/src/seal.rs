@@ -94,6 +94,6 @@ impl Seal {
 
 impl Verifier {
     pub fn seal(&self, key: &PublicKey, statement: &Statement, seal: &Seal) -> Result<(), Invalid> {
-        self.signature(key, &seal.path.root(&statement.digest()), &seal.signature)
+        self.seals(vec![seal.claim(*key, &statement.digest())])
     }
 }

@@ -8,6 +8,7 @@ use std::{ops::Deref, sync::Arc};
 
 use quick_cache::sync::Cache;
 
+use crate::familiar::Familiar;
 use crate::keys::ParsedKey;
 use crate::together::{Signed, all_signed};
 use crate::{Epoch, Hash, PublicKey, RingId, SecretKey, ServerId, Signature};
@@ -67,12 +68,14 @@ pub enum Invalid {
 pub struct Verifier {
     good: Arc<Cache<Hash, ()>>,
     keys: Arc<Cache<PublicKey, ParsedKey>>,
+    familiar: Arc<Familiar>,
 }
 
 impl Default for Verifier {
     /// Remembers a few seconds of a busy server's signatures, in a few megabytes.
     fn default() -> Self {
-        Self { good: Arc::new(Cache::new(1 << 16)), keys: Arc::new(Cache::new(1 << 12)) }
+        let (good, keys) = (Arc::new(Cache::new(1 << 16)), Arc::new(Cache::new(1 << 12)));
+        Self { good, keys, familiar: Arc::new(Familiar::new()) }
     }
 }
 
@@ -86,24 +89,36 @@ impl Verifier {
 
     /// As [`Self::signature`] on each, for less work. It does not say which one is bad.
     pub(crate) fn signatures(&self, mut claims: Vec<Signed>) -> Result<(), Invalid> {
-        claims.retain(|(key, digest, signature)| self.good.get(&subject(key, digest, signature)).is_none());
+        claims.retain(|claim| !self.remembers(claim));
         match &claims[..] {
             [] => {}
             [(key, digest, signature)] => self.signature(key, digest, signature)?,
-            several if all_signed(several) => {
-                for (key, digest, signature) in several {
-                    self.good.insert(subject(key, digest, signature), ());
-                }
-            }
+            several if all_signed(several) => several.iter().for_each(|claim| self.remember(claim)),
             _ => return Err(Invalid::Signature),
         }
         Ok(())
     }
 
+    /// As [`Self::signatures`], for voting keys, which are few and sign often.
+    pub(crate) fn seals(&self, mut claims: Vec<Signed>) -> Result<(), Invalid> {
+        claims.retain(|claim| !self.remembers(claim));
+        let (good, open) = self.familiar.sift(claims);
+        good.iter().for_each(|claim| self.remember(claim));
+        self.signatures(open)
+    }
+
+    fn remembers(&self, (key, digest, signature): &Signed) -> bool {
+        self.good.get(&subject(key, digest, signature)).is_some()
+    }
+
+    fn remember(&self, (key, digest, signature): &Signed) {
+        self.good.insert(subject(key, digest, signature), ());
+    }
+
     /// Signs, and remembers the signature as good: a member's own vote is in most quorums that it checks.
     pub fn sign(&self, key: &SecretKey, digest: &Hash) -> Signature {
         let signature = key.sign(digest);
-        self.good.insert(subject(&key.public(), digest, &signature), ());
+        self.remember(&(key.public(), *digest, signature));
         signature
     }
 
