@@ -25,7 +25,7 @@ pub struct Config {
     pub sync_ms: u64,
     /// Disk for cached content.
     pub cache_bytes: u64,
-    /// Sizes the queues and the caches in memory. 0 is 1 GiB for a primary and 256 MiB for a secondary.
+    /// Sizes the queues and the caches in memory. 0 is 1 GiB.
     pub memory_bytes: u64,
     /// Threads for the network and for checking signatures. 0 chooses by role and by the machine.
     pub threads: usize,
@@ -72,18 +72,18 @@ impl Config {
     }
 
     /// For the messages that wait for one part, from servers or from clients.
-    pub(crate) fn queue_bytes(&self, role: Role) -> usize {
-        usize::try_from(self.memory(role) / 16).unwrap_or(usize::MAX)
+    pub(crate) fn queue_bytes(&self) -> usize {
+        usize::try_from(self.memory() / 16).unwrap_or(usize::MAX)
     }
 
     /// For the replies that clients have not yet read.
-    pub(crate) fn reply_bytes(&self, role: Role) -> usize {
-        usize::try_from(self.memory(role) / 4).unwrap_or(usize::MAX)
+    pub(crate) fn reply_bytes(&self) -> usize {
+        usize::try_from(self.memory() / 4).unwrap_or(usize::MAX)
     }
 
     /// A quarter of the open files is kept for the disk and for other servers.
-    pub(crate) fn most_clients(&self, role: Role, open_files: u64) -> usize {
-        usize::try_from((self.memory(role) / CLIENT_BYTES).min(open_files / 4 * 3)).unwrap_or(usize::MAX)
+    pub(crate) fn most_clients(&self, open_files: u64) -> usize {
+        usize::try_from((self.memory() / CLIENT_BYTES).min(open_files / 4 * 3)).unwrap_or(usize::MAX)
     }
 
     pub(crate) fn periods(&self) -> Periods {
@@ -97,17 +97,13 @@ impl Config {
     pub(crate) fn store(&self, role: Role) -> keel_store::Config {
         keel_store::Config {
             cache_bytes: self.cache_bytes,
-            memory_bytes: self.memory(role) / 8 * 3,
+            memory_bytes: self.memory() / 8 * 3,
             sync_delay: self.sync_time(),
             ..keel_store::Config::new(role)
         }
     }
 
-    fn memory(&self, role: Role) -> u64 {
-        match (self.memory_bytes, role) {
-            (0, Role::Primary) => GIB,
-            (0, Role::Secondary) => GIB / 4,
-            (chosen, _) => chosen,
-        }
+    fn memory(&self) -> u64 {
+        if self.memory_bytes == 0 { GIB } else { self.memory_bytes }
     }
 }

@@ -62,7 +62,7 @@ impl Server {
         survive_file_size_limit();
 
         let verifier = Verifier::default();
-        let mailboxes = Arc::new(Mailboxes::new(parts(me.role), config.queue_bytes(me.role)));
+        let mailboxes = Arc::new(Mailboxes::new(parts(me.role), config.queue_bytes()));
         let report = completions(Arc::clone(&mailboxes), stop);
         let (store, recovered) =
             Store::open(&folder.data(), &config.store(me.role), &directory, &verifier, report)?;
@@ -72,7 +72,7 @@ impl Server {
         let (listener, metrics) = (listen(address)?, config.metrics.as_deref().map(listen).transpose()?);
         let endpoint = Endpoint::server(directory.cluster, &identity, &me);
         let network = Arc::new(Network::new(endpoint, Arc::clone(&directory), hooks.wan));
-        network.limit_clients(config.most_clients(me.role, open_files), config.reply_bytes(me.role));
+        network.limit_clients(config.most_clients(open_files), config.reply_bytes());
         drop(entered);
 
         let counters = Counters::new(Arc::clone(&network));

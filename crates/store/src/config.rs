@@ -28,7 +28,9 @@ impl Config {
         Self { role, cache_bytes: 4 << 30, memory_bytes, node_grace, sync_delay: Duration::ZERO }
     }
 
+    /// The part of the cache that is in memory: all of it, if it fits.
     pub(crate) fn hot_bytes(&self) -> u64 {
-        self.memory_bytes.min(self.cache_bytes) / 4
+        let room = self.memory_bytes / 4;
+        if self.cache_bytes <= room { self.cache_bytes } else { room.min(self.cache_bytes / 4) }
     }
 }

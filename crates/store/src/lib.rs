@@ -133,7 +133,7 @@ impl Store {
             Write::Chunk(id, bytes) => kept.queue(*id, bytes.clone()),
             Write::Cache(id, bytes) => {
                 self.hot.insert(*id, bytes.clone());
-                if queue.is_busy() {
+                if !self.shared.cache.has_room() || queue.is_busy() {
                     return;
                 }
                 self.shared.cache.queue(*id, bytes.clone());

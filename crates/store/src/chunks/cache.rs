@@ -68,6 +68,11 @@ impl Cache {
         Ok(Self { folder, capacity, hasher: RandomState::new(), contents, ring })
     }
 
+    /// False if it has been given none of the disk.
+    pub fn has_room(&self) -> bool {
+        self.capacity > 0
+    }
+
     /// Makes a chunk readable until it is admitted.
     pub fn queue(&self, id: ChunkId, bytes: Blob) {
         self.contents.lock().queued.insert(id, bytes);
