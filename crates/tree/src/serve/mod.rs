@@ -5,6 +5,7 @@
 
 mod content;
 mod fresh;
+mod shown;
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -20,6 +21,7 @@ use keel_wire::tree::{Read, Span};
 use crate::turn::Turn;
 use content::{Contents, Delivery};
 use fresh::Rounds;
+use shown::Shown;
 
 /// How long a read waits for a head that is new enough, and how many may wait for one or for a round.
 const HOLD: Duration = Duration::from_millis(500);
@@ -35,6 +37,7 @@ pub struct Reads {
     held: VecDeque<(Instant, Reader)>,
     /// Whether the head has moved since the last poll.
     advanced: bool,
+    shown: Shown,
     pub rounds: Rounds,
     pub contents: Contents,
     /// Whether a lookup met a node that our disk has lost.
@@ -57,8 +60,8 @@ pub struct ChunkRead {
 
 impl Reads {
     pub fn new() -> Self {
-        let (held, rounds) = Default::default();
-        Self { held, advanced: false, rounds, contents: Contents::new(), damaged: false }
+        let (held, shown, rounds) = Default::default();
+        Self { held, advanced: false, shown, rounds, contents: Contents::new(), damaged: false }
     }
 
     pub fn on_read(&mut self, turn: &mut Turn, snapshot: &Snapshot, link: Link, read: Box<Read>) {
@@ -140,6 +143,7 @@ impl Reads {
         while let Some((_, reader)) = self.held.pop_front_if(|(until, _)| turn.passed(*until)) {
             reader.decline(turn, behind());
         }
+        self.shown.expire(turn.now.instant);
         let Some(snapshot) = snapshot else { return self.rounds.abandon(turn) };
         if std::mem::take(&mut self.advanced) {
             self.release(turn, snapshot);
@@ -180,7 +184,7 @@ impl Reads {
             turn.reply(link, tag, Reply::Denied { answer, freshness });
             return Ok(());
         }
-        let (found, answer) = prove(snapshot, epoch, query)?;
+        let (found, answer) = self.prove_to(turn, link, snapshot, read)?;
         let content = if let Found::Version(Some(version)) = found { version.content } else { None };
         match (project, content.filter(|content| content.depth == 0), read.span) {
             (Some(project), Some(content), Some(span)) => {
@@ -196,6 +200,27 @@ impl Reads {
         Ok(())
     }
 
+    /// Under the head that the link was shown last if that will do, and else under the newest.
+    fn prove_to(
+        &mut self,
+        turn: &Turn,
+        link: Link,
+        newest: &Snapshot,
+        read: &Read,
+    ) -> Result<(Found, Answer), MissingNode> {
+        self.shown.expire(turn.now.instant);
+        if let (Query::Latest(key), None) = (&read.query, read.nonce)
+            && let Some(shown) = self.shown.before(link, newest)
+            && accepts(read, &shown.certificate.head)
+            && let Ok((found, answer)) = prove(shown, read.epoch, &read.query)
+            && found == Found::Version(newest.state.latest(key)?)
+        {
+            return Ok((found, answer));
+        }
+        self.shown.note(link, newest);
+        prove(newest, read.epoch, &read.query)
+    }
+
     fn fail(&mut self, turn: &mut Turn, link: Link, tag: Tag) {
         self.damaged = true;
         turn.decline(link, tag, Declined::Behind(None));
@@ -204,12 +229,16 @@ impl Reads {
 
 impl Reader {
     fn accepts(&self, head: &Head) -> bool {
-        head.height >= self.read.floor && head.time >= self.read.not_before
+        accepts(&self.read, head)
     }
 
     fn decline(self, turn: &mut Turn, why: Declined) {
         turn.decline(self.link, self.read.tag, why);
     }
+}
+
+fn accepts(read: &Read, head: &Head) -> bool {
+    head.height >= read.floor && head.time >= read.not_before
 }
 
 fn check_pass(turn: &Turn, link: Link, pass: &Pass) -> Result<(), Invalid> {
