@@ -36,8 +36,9 @@ impl Draft {
         self.execution.is_closed()
     }
 
-    pub fn finish(self) -> Result<(Block, Executed), MissingNode> {
+    pub fn finish(mut self) -> Result<(Block, Executed), MissingNode> {
         self.damage.map_or(Ok(()), Err)?;
+        self.execution.tidy()?;
         let executed = self.execution.finish(&self.batch)?;
         Ok((Block { head: executed.head.clone(), batch: self.batch }, executed))
     }

@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use keel_proof::limits::{BATCH_BYTES, BATCH_ENTRIES, ENTRY_BYTES, INLINE_BYTES, OUTCOME_RETENTION};
 use keel_proof::map::MissingNode;
 use keel_proof::state::{Changes, State};
-use keel_proof::{Batch, Committee, Entry, Head, Invalid, Op, Outcome, ProjectId, Refusal, Request};
+use keel_proof::{Batch, Block, Committee, Entry, Head, Invalid, Op, Outcome, ProjectId, Refusal, Request};
 use keel_proof::{Ledger, RequestId, RequestKey, Right, Time, View};
 
 use crate::admit::encoded_size;
@@ -60,6 +60,10 @@ pub(crate) fn require(holds: bool, otherwise: Refusal) -> Step {
     if holds { Ok(()) } else { Err(otherwise.into()) }
 }
 
+fn is_new_second(before: Time, now: Time) -> bool {
+    before.0 / FORGET_EVERY != now.0 / FORGET_EVERY
+}
+
 impl Execution {
     pub(crate) fn begin(
         rules: &Rules,
@@ -69,6 +73,17 @@ impl Execution {
         time: Time,
     ) -> Result<Self, Invalid> {
         assert_eq!(parent.root, state.root(), "the state is not the parent's");
+        Self::resume(rules, parent, state.change(), view, time)
+    }
+
+    /// `state` has all the changes up to `parent`.
+    pub(crate) fn resume(
+        rules: &Rules,
+        parent: &Head,
+        state: Changes,
+        view: View,
+        time: Time,
+    ) -> Result<Self, Invalid> {
         let (expected, found) = (rules.committee.epoch, parent.epoch);
         match parent.handover {
             Some(_) if found == expected => return Err(Invalid::Malformed("nothing extends a handover")),
@@ -84,7 +99,7 @@ impl Execution {
             rules: rules.clone(),
             view,
             time,
-            state: state.change(),
+            state,
             successors: Vec::new(),
             ledgers: BTreeMap::new(),
             requeued: BTreeSet::new(),
@@ -163,17 +178,34 @@ impl Execution {
         }
     }
 
-    pub(crate) fn finish(mut self, batch: &Batch) -> Result<Executed, MissingNode> {
-        let new_second = self.time.0 / FORGET_EVERY != self.parent.time.0 / FORGET_EVERY;
+    /// The upkeep that follows a batch's entries.
+    pub(crate) fn tidy(&mut self) -> Result<(), MissingNode> {
+        let new_second = is_new_second(self.parent.time, self.time);
         if new_second {
             self.state.forget_outcomes(self.time - OUTCOME_RETENTION)?;
         }
-        self.sweep(self.time.since(self.parent.time), batch.entries.len())?;
+        self.sweep(self.time.since(self.parent.time), self.outcomes.len())?;
         self.write_ledgers()?;
         self.renew_keys()?;
         if new_second {
             self.shed()?;
         }
+        Ok(())
+    }
+
+    /// Whether `next` can follow this tidied batch with no hashing in between. It must not look back at the
+    /// state that it begins with, as upkeep and splits do.
+    pub(crate) fn runs_into(&self, next: &Block) -> Result<bool, MissingNode> {
+        let is_plain = |entry: &Entry| matches!(entry.signed.request.op, Op::Save { .. } | Op::Delete { .. });
+        Ok(self.successors.is_empty()
+            && self.requeued.is_empty()
+            && !is_new_second(self.time, next.head.time)
+            && next.batch.entries.iter().all(is_plain)
+            && self.state.first_sweep()?.is_none_or(|sweep| sweep.due > next.head.time))
+    }
+
+    /// Hashes a tidied batch.
+    pub(crate) fn finish(self, batch: &Batch) -> Result<Executed, MissingNode> {
         let (state, committee) = (self.state.finish()?, &self.rules.committee);
         let head = Head {
             cluster: committee.cluster,

@@ -103,21 +103,42 @@ impl Rules {
         self.execute(parent, state, block, Self::readmit)
     }
 
-    fn execute(
-        &self,
-        parent: &Head,
-        state: &State,
-        Block { head, batch }: &Block,
-        admit: impl Fn(&Self, &Entry, Time) -> Result<RequestKey, Invalid>,
-    ) -> Result<Executed, Error> {
-        let mut execution = Execution::begin(self, parent, state, batch.view, head.time)?;
-        for entry in &batch.entries {
-            execution.apply(admit(self, entry, head.time)?, entry)?;
+    /// The state after these certified blocks of this epoch. Most are not hashed by themselves, which spares
+    /// the nodes that several change. Each head's root is vouched for by the last, which is checked.
+    pub fn replay_all(&self, parent: &Head, state: &State, blocks: &[Arc<Block>]) -> Result<State, Error> {
+        let (mut parent, mut changes) = (parent, state.change());
+        for (index, block) in blocks.iter().enumerate() {
+            let mut execution = Execution::resume(self, parent, changes, block.batch.view, block.head.time)?;
+            self.apply_all(&mut execution, block, Self::readmit)?;
+            changes = match blocks.get(index + 1) {
+                Some(next) if execution.runs_into(next)? => execution.state.carry_on()?,
+                _ => ending_in_head(execution, block)?.state.change(),
+            };
+            parent = &block.head;
         }
-        let executed = execution.finish(batch)?;
-        if executed.head != *head {
-            return Err(Invalid::Malformed("a batch does not end in its head").into());
-        }
-        Ok(executed)
+        Ok(changes.finish()?)
     }
+
+    fn execute(&self, parent: &Head, state: &State, block: &Block, admit: Admit) -> Result<Executed, Error> {
+        let mut execution = Execution::begin(self, parent, state, block.batch.view, block.head.time)?;
+        self.apply_all(&mut execution, block, admit)?;
+        ending_in_head(execution, block)
+    }
+
+    fn apply_all(&self, execution: &mut Execution, block: &Block, admit: Admit) -> Result<(), Error> {
+        for entry in &block.batch.entries {
+            execution.apply(admit(self, entry, block.head.time)?, entry)?;
+        }
+        Ok(execution.tidy()?)
+    }
+}
+
+type Admit = fn(&Rules, &Entry, Time) -> Result<RequestKey, Invalid>;
+
+fn ending_in_head(execution: Execution, Block { head, batch }: &Block) -> Result<Executed, Error> {
+    let executed = execution.finish(batch)?;
+    if executed.head != *head {
+        return Err(Invalid::Malformed("a batch does not end in its head").into());
+    }
+    Ok(executed)
 }

@@ -1,7 +1,7 @@
 //! A ring's newest certified state, and the recent blocks that led to it.
 //!
 //! A push is checked from its certificate backward before any of it is executed, so a liar costs a
-//! signature check and no more. Then every block is executed, and must end in the root that its head names.
+//! signature check and no more. Then the blocks are executed, and must end in the root that it certifies.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -158,12 +158,12 @@ impl Chain {
         }
         let (mut parent, mut state) = (self.head(), self.snapshot.state.clone());
         let mut offshoots = Vec::new();
-        for block in &blocks {
-            let committee = Arc::clone(committee_of(&lineage, &block.head)?);
+        for epoch in blocks.chunk_by(|block, next| block.head.epoch == next.head.epoch) {
+            let committee = Arc::clone(committee_of(&lineage, &epoch[0].head)?);
             let rules =
                 Rules { directory: context.directory.clone(), committee, verifier: context.verifier.clone() };
-            state = rules.replay(parent, &state, block)?.state;
-            parent = &block.head;
+            state = rules.replay_all(parent, &state, epoch)?;
+            parent = &epoch[epoch.len() - 1].head;
             offshoots.extend(Snapshot::of_offshoot(context, &lineage, parent, &state));
         }
         Ok(Pushed::Advance(Snapshot { lineage, certificate, state }, blocks, offshoots))

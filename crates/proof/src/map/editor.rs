@@ -10,11 +10,13 @@ use crate::encode;
 pub(crate) struct Editor {
     base: Map,
     sections: Tree,
+    /// Of the node numbered last, if any has been.
+    serial: Option<u64>,
 }
 
 impl Editor {
     pub(crate) fn new(base: &Map) -> Self {
-        Self { base: base.clone(), sections: Tree::Sealed(base.root.clone()) }
+        Self { base: base.clone(), sections: Tree::Sealed(base.root.clone()), serial: None }
     }
 
     pub(crate) fn get<T: BorshDeserialize>(
@@ -68,13 +70,21 @@ impl Editor {
         self.sections.remove(&*self.base.nodes, section, Cut::At)
     }
 
-    pub(crate) fn finish(self) -> Result<Map, MissingNode> {
+    /// Further changes end in the same root as if this editor had finished, and a new one made them.
+    pub(crate) fn number(&mut self) -> Result<(), MissingNode> {
+        // A root is made last, so it has the highest number so far.
+        let of_base = || self.base.root.load(&*self.base.nodes).map(|root| root.serial());
+        let serial = self.serial.map_or_else(of_base, Ok)?;
+        self.sections.number(self.serial.insert(serial));
+        Ok(())
+    }
+
+    pub(crate) fn finish(mut self) -> Result<Map, MissingNode> {
         if matches!(self.sections, Tree::Sealed(_)) {
             return Ok(self.base);
         }
-        // A root is made last, so it has the highest number so far.
-        let mut serial = self.base.root.load(&*self.base.nodes)?.serial();
-        Ok(Map { root: self.sections.seal(&[], &mut serial), nodes: self.base.nodes })
+        self.number()?;
+        Ok(Map { root: self.sections.seal(&[]), nodes: self.base.nodes })
     }
 
     fn cut(&mut self, section: &[u8], key: &[u8], cut: Cut) -> Result<(), MissingNode> {

@@ -11,7 +11,8 @@ impl Map {
     pub fn unflushed(&self) -> Vec<Arc<Node>> {
         fn visit(held: Option<Arc<Node>>, found: &mut Vec<Arc<Node>>) {
             if let Some(node) = held.filter(|node| !node.is_flushed()) {
-                node.held().into_iter().for_each(|child| visit(child, found));
+                let children = node.held().clone();
+                children.into_iter().for_each(|child| visit(child, found));
                 found.push(node);
             }
         }

@@ -11,9 +11,9 @@
 
 use std::ops::Range;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Arc, PoisonError, RwLock};
+use std::sync::{Arc, PoisonError, RwLock, RwLockReadGuard};
 
-use super::Link;
+use super::{FANOUT, Link};
 use crate::{Blob, Hash, Invalid};
 
 const DOMAIN: &[u8; 32] = b"keel/node/1\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0";
@@ -23,11 +23,17 @@ const LENGTHS_BYTES: usize = 4;
 pub struct Node {
     hash: Hash,
     bytes: Blob,
-    /// Where each entry starts, and where the last one ends.
-    offsets: Vec<u32>,
+    offsets: Offsets,
     /// The children that may not be on disk yet, by index. Emptied by a flush.
     held: RwLock<Vec<Option<Arc<Node>>>>,
     flushed: AtomicBool,
+}
+
+/// Where each entry starts, and where the last one ends.
+#[derive(Clone, Copy, Default)]
+struct Offsets {
+    entries: u8,
+    at: [u32; FANOUT + 1],
 }
 
 impl Node {
@@ -79,7 +85,7 @@ impl Node {
     /// A copy of this node and those it holds, to be flushed apart from them. `None` if it is flushed.
     pub(super) fn unflushed_copy(&self) -> Option<Arc<Self>> {
         let held: Vec<_> = self.held().iter().map(|child| child.as_ref()?.unflushed_copy()).collect();
-        let (bytes, offsets) = (self.bytes.clone(), self.offsets.clone());
+        let (bytes, offsets) = (self.bytes.clone(), self.offsets);
         let copy = Self { hash: self.hash, bytes, offsets, held: held.into(), flushed: false.into() };
         (!self.is_flushed()).then(|| Arc::new(copy))
     }
@@ -100,11 +106,11 @@ impl Node {
 
     /// Empty unless this node holds values.
     pub(crate) fn section(&self) -> &[u8] {
-        &self.bytes[HEADER_BYTES..self.offsets[0] as usize]
+        &self.bytes[HEADER_BYTES..self.offsets.at[0] as usize]
     }
 
     pub(crate) fn len(&self) -> usize {
-        self.offsets.len() - 1
+        self.offsets.entries.into()
     }
 
     pub(super) fn key(&self, index: usize) -> &[u8] {
@@ -121,12 +127,11 @@ impl Node {
         if self.is_flushed() {
             return Some(Link::stored(hash));
         }
-        let held = self.held.read().unwrap_or_else(PoisonError::into_inner).get(index).cloned().flatten();
-        Some(Link { hash, held })
+        Some(Link { hash, held: self.held().get(index).cloned().flatten() })
     }
 
-    pub(super) fn held(&self) -> Vec<Option<Arc<Node>>> {
-        self.held.read().unwrap_or_else(PoisonError::into_inner).clone()
+    pub(super) fn held(&self) -> RwLockReadGuard<'_, Vec<Option<Arc<Node>>>> {
+        self.held.read().unwrap_or_else(PoisonError::into_inner)
     }
 
     fn child_hash(&self, index: usize) -> Option<Hash> {
@@ -134,7 +139,7 @@ impl Node {
     }
 
     pub(super) fn span(&self, index: usize) -> Range<usize> {
-        self.offsets[index] as usize..self.offsets[index + 1] as usize
+        self.offsets.at[index] as usize..self.offsets.at[index + 1] as usize
     }
 }
 
@@ -143,20 +148,21 @@ fn hash(bytes: &[u8]) -> Hash {
 }
 
 /// Finds the entries, and checks all that the accessors rely on.
-fn index(bytes: &[u8]) -> Option<Vec<u32>> {
+fn index(bytes: &[u8]) -> Option<Offsets> {
     let &[level, .., section_length] = bytes.first_chunk::<HEADER_BYTES>()?;
-    let mut offsets = Vec::with_capacity(super::FANOUT + 1);
+    let mut offsets = Offsets::default();
     let mut at = HEADER_BYTES + usize::from(section_length);
     while at != bytes.len() {
-        offsets.push(at.try_into().ok()?);
+        *offsets.at.get_mut(usize::from(offsets.entries))? = at.try_into().ok()?;
+        offsets.entries += 1;
         let (key, value) = lengths(bytes.get(at..)?.first_chunk()?);
         if section_length == 0 && value != size_of::<Hash>() {
             return None;
         }
         at += LENGTHS_BYTES + key + value;
     }
-    let sound = level == 0 || (section_length == 0 && !offsets.is_empty());
-    offsets.push(at.try_into().ok()?);
+    let sound = level == 0 || (section_length == 0 && offsets.entries > 0);
+    *offsets.at.get_mut(usize::from(offsets.entries))? = at.try_into().ok()?;
     sound.then_some(offsets)
 }
 

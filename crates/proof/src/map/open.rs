@@ -27,6 +27,8 @@ pub(super) enum Tree {
 #[derive(Default)]
 pub(super) struct Open {
     level: u8,
+    /// `None` if it has been opened since it was last numbered. Then so has its parent.
+    serial: Option<u64>,
     /// The node as it was copied, and then each entry that was added.
     bytes: Vec<u8>,
     slots: Vec<Slot>,
@@ -115,10 +117,18 @@ impl Tree {
         Ok(())
     }
 
-    /// Hashes the open nodes, children first, and numbers them on from `serial`. `section` is empty for
-    /// the table of sections.
-    pub(super) fn seal(self, section: &[u8], serial: &mut u64) -> Link {
-        let Open { level, mut bytes, mut slots } = match self {
+    /// Numbers the nodes that were opened since the last time, children first, on from `last`.
+    pub(super) fn number(&mut self, last: &mut u64) {
+        if let Self::Open(Open { serial: serial @ None, slots, .. }) = self {
+            slots.iter_mut().filter_map(|slot| slot.child.as_mut()).for_each(|child| child.number(last));
+            *last += 1;
+            *serial = Some(*last);
+        }
+    }
+
+    /// Hashes the open nodes, once they are numbered. `section` is empty for the table of sections.
+    pub(super) fn seal(self, section: &[u8]) -> Link {
+        let Open { level, serial, mut bytes, mut slots } = match self {
             Self::Sealed(link) => return link,
             Self::Open(node) => node,
         };
@@ -126,15 +136,14 @@ impl Tree {
         for slot in &mut slots {
             let Some(child) = slot.child.take() else { continue };
             let entry = &mut bytes[slot.entry.clone()];
-            let link = child.seal(if level == 0 { key_and_value(entry).0 } else { section }, serial);
+            let link = child.seal(if level == 0 { key_and_value(entry).0 } else { section });
             *entry.last_chunk_mut().expect("the entry ends in a hash") = link.hash.0;
             held.push(link.held);
         }
-        *serial += 1;
         let section = if level == 0 { section } else { &[] };
         Link::to(Node::new(
             level,
-            *serial,
+            serial.expect("the nodes are numbered"),
             section,
             slots.iter().map(|slot| &bytes[slot.entry.clone()]),
             held,
@@ -146,6 +155,7 @@ impl Tree {
             *self = Self::Open(Open::copy_of(&*link.load(nodes)?));
         }
         let Self::Open(node) = self else { unreachable!("it was just opened") };
+        node.serial = None;
         Ok(node)
     }
 }
@@ -158,15 +168,17 @@ pub(super) enum Cut {
 
 impl Open {
     fn copy_of(node: &Node) -> Self {
-        let (mut hashes, mut held) = (node.children(), node.held().into_iter());
+        let held = node.held();
+        let (mut hashes, mut held) = (node.children(), held.iter());
         let mut slots = Vec::with_capacity(node.len() + 1);
         slots.extend((0..node.len()).map(|index| Slot {
             entry: node.span(index),
-            child: hashes.next().map(|hash| Tree::Sealed(Link { hash, held: held.next().flatten() })),
+            child:
+                hashes.next().map(|hash| Tree::Sealed(Link { hash, held: held.next().cloned().flatten() })),
         }));
         let mut bytes = Vec::with_capacity(node.bytes().len() + SPARE_BYTES);
         bytes.extend_from_slice(node.bytes());
-        Self { level: node.level(), bytes, slots }
+        Self { level: node.level(), serial: None, bytes, slots }
     }
 
     /// Adds an entry's bytes. The caller finds it a place.
@@ -229,7 +241,7 @@ impl Open {
         // Between leaves, the shortest key that tells them apart will do.
         let shared = last.iter().zip(first).take_while(|(a, b)| a == b).count();
         let separator = if self.level == 0 { &first[..=shared] } else { first }.to_vec();
-        let mut right = Self { level: self.level, bytes: Vec::new(), slots: self.slots.split_off(middle) };
+        let mut right = Self { level: self.level, slots: self.slots.split_off(middle), ..Self::default() };
         for slot in &mut right.slots {
             let start = right.bytes.len();
             right.bytes.extend_from_slice(&self.bytes[slot.entry.clone()]);

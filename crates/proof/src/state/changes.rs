@@ -10,12 +10,14 @@ use crate::{Key, Outcome, ProjectId, PublicKey, RequestKey, Right, Time, Version
 /// Reads see the changes so far. After an error from a write, it must be dropped.
 pub struct Changes {
     pub(super) base: State,
+    /// Whether `base` is from before an earlier batch than this one.
+    carried: bool,
     pub(super) map: Editor,
 }
 
 impl State {
     pub fn change(&self) -> Changes {
-        Changes { base: self.clone(), map: Editor::new(&self.0) }
+        Changes { base: self.clone(), carried: false, map: Editor::new(&self.0) }
     }
 }
 
@@ -49,7 +51,7 @@ impl Changes {
     /// Forgets the outcomes of earlier batches' requests that expired before `time`. If there are none,
     /// the root does not change.
     pub fn forget_outcomes(&mut self, time: Time) -> Result<(), MissingNode> {
-        let (mut reader, cutoff) = (self.base.0.reader(), schema::expiry_key(time));
+        let (mut reader, cutoff) = (self.before().0.reader(), schema::expiry_key(time));
         let mut outcomes = reader.section(OUTCOMES)?;
         if outcomes.seek(&mut reader, &[])?.is_some_and(|oldest| oldest.key() < cutoff.as_slice()) {
             self.map.remove_before(OUTCOMES, &cutoff)?;
@@ -89,6 +91,19 @@ impl Changes {
 
     pub fn set_note(&mut self, note: Note, value: &impl BorshSerialize) -> Result<(), MissingNode> {
         self.map.insert(RING, &encode(&note), value)
+    }
+
+    /// Ends a batch without hashing it. The root is the same in the end, but the next batch cannot look
+    /// at the state that it began with, and [`Self::first_sweep`] goes on giving the same answer.
+    pub fn carry_on(mut self) -> Result<Self, MissingNode> {
+        self.map.number()?;
+        Ok(Self { carried: true, ..self })
+    }
+
+    /// The state before this batch.
+    pub(super) fn before(&self) -> &State {
+        assert!(!self.carried, "a batch that looks back begins with a hashed state");
+        &self.base
     }
 
     /// Hashes what changed.

@@ -71,7 +71,7 @@ impl State {
 impl Changes {
     /// Drops about `steps` of the entries that lie outside the range. If there are none, the root does not change.
     pub fn shed(&mut self, range: &KeyRange, steps: usize) -> Result<(), MissingNode> {
-        for Surplus { section, keys, spent } in self.base.surplus(range, steps)? {
+        for Surplus { section, keys, spent } in self.before().surplus(range, steps)? {
             if let Some(project) = spent {
                 self.map.remove_section(&section)?;
                 self.map.remove(RING, &encode(&Note::Owners(project)))?;
@@ -102,7 +102,7 @@ impl Changes {
     /// A key with about half of earlier batches' files below it, between two projects if that will do.
     /// `None` with no files, or while there is something left to shed.
     pub fn middle(&self, range: &KeyRange) -> Result<Option<Key>, MissingNode> {
-        if !self.base.surplus(range, 1)?.is_empty() {
+        if !self.before().surplus(range, 1)?.is_empty() {
             return Ok(None);
         }
         let weights = self.weigh_projects()?;
@@ -114,7 +114,7 @@ impl Changes {
             } else if left <= total / 8 && Key::new(project, "") > range.start {
                 return Ok(Some(Key::new(project, "")));
             } else {
-                let mut reader = self.base.0.reader();
+                let mut reader = self.before().0.reader();
                 let mut cursor = reader.section(&section(project, Part::Files))?;
                 let (_, file) = cursor.sample(&mut reader, ((left << 16) / files) as u16)?;
                 return file.map(|file| Ok(Key::new(project, file.text()?))).transpose();
@@ -125,7 +125,7 @@ impl Changes {
 
     /// In proportion to their files, roughly.
     fn weigh_projects(&self) -> Result<Vec<(ProjectId, u128)>, MissingNode> {
-        let (mut reader, mut weights) = (self.base.0.reader(), Vec::new());
+        let (mut reader, mut weights) = (self.before().0.reader(), Vec::new());
         let mut from = Some(ProjectId(0));
         while let Some(least) = from.filter(|_| weights.len() < WEIGHED_PROJECTS)
             && let Some((name, _)) = reader.section_from(&section(least, Part::Rights))?

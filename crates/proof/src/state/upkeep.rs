@@ -49,7 +49,7 @@ impl Changes {
         limit: usize,
     ) -> Result<Vec<(String, Version)>, MissingNode> {
         let past = |last: &Reached| [schema::history_key(&last.path, last.number), vec![0]].concat();
-        let (mut reader, mut versions) = (self.base.0.reader(), Vec::new());
+        let (mut reader, mut versions) = (self.before().0.reader(), Vec::new());
         let mut cursor = reader.section(&section(project, Part::History))?;
         let mut item = cursor.seek(&mut reader, &after.map(past).unwrap_or_default())?;
         while let Some(old) = item.filter(|_| versions.len() < limit) {
