@@ -28,6 +28,8 @@ pub struct Ring {
     pub nodes: Arc<MemoryNodes>,
     successions: Vec<Succession>,
     nonce: u64,
+    /// The last few blocks of this epoch, each with the tip that it extended.
+    recent: Vec<(Executed, Arc<Block>)>,
 }
 
 pub fn key(number: u32) -> SecretKey {
@@ -93,6 +95,7 @@ impl Ring {
             nodes,
             successions: Vec::new(),
             nonce: 0,
+            recent: Vec::new(),
         }
     }
 
@@ -139,6 +142,7 @@ impl Ring {
         for again in [self.check(&block).unwrap(), replayed.unwrap()] {
             assert_eq!((&again.outcomes, &again.successors), (&executed.outcomes, &executed.successors));
         }
+        assert_eq!(self.replay_with_recent(&block), executed.head.root);
         self.nodes.flush(executed.state.map());
         self.tip = executed;
         if let Some(next) = self.tip.successors.first() {
@@ -147,6 +151,16 @@ impl Ring {
             self.rules.committee = Arc::new(next.clone());
         }
         block
+    }
+
+    /// The root that a secondary finds, which is pushed several blocks at once.
+    fn replay_with_recent(&mut self, block: &Block) -> Hash {
+        let head = &block.head;
+        self.recent.retain(|(_, it)| it.head.epoch == head.epoch && it.head.height.0 + 4 > head.height.0);
+        self.recent.push((self.tip.clone(), Arc::new(block.clone())));
+        let (from, blocks) =
+            (&self.recent[0].0, Vec::from_iter(self.recent.iter().map(|(_, it)| it.clone())));
+        self.rules.replay_all(&from.head, &from.state, &blocks).unwrap().root()
     }
 
     pub fn submit(&mut self, entry: Entry) -> Outcome {

@@ -81,6 +81,27 @@ fn a_read_waits_briefly_for_its_floor() {
 }
 
 #[test]
+fn a_link_is_shown_a_new_head_only_when_a_read_needs_it() {
+    let mut world = with_file(1);
+    let server = world.ranked(HOME)[0];
+    let mut read_after_saving = |path, to_the_floor| {
+        world.save(path, b"later");
+        world.run(ms(30));
+        let newest = world.ring.height();
+        let read = Read { floor: if to_the_floor { newest } else { Height(0) }, ..world.reading("a") };
+        let Reply::Answer { answer, .. } = world.read(server, &read) else { panic!("no answer") };
+        newest.0 - answer.certificate.head.height.0
+    };
+    let behind = [("b", false), ("b", false), ("a", false), ("b", false), ("b", true)]
+        .map(|(path, to_the_floor)| read_after_saving(path, to_the_floor));
+    assert_eq!(behind, [0, 1, 0, 1, 0]);
+
+    world.save("b", b"last");
+    world.run(ms(300));
+    assert!(world.is_current(server));
+}
+
+#[test]
 fn a_cold_file_crosses_to_a_site_once() {
     let mut world = World::new(4);
     let bytes: Vec<u8> = (0..200_000u32).map(|at| (at % 251) as u8).collect();
