@@ -15,6 +15,7 @@ use keel_proof::{Command, Order, PublicKey, Right, SiteId, VersionNumber};
 use tokio::sync::Semaphore;
 
 use super::actor::{Cast, Occasion};
+use super::recorder::Pen;
 use super::{Actor, Recorder, new_client};
 use crate::clock::Clock;
 use crate::folder::RunFolder;
@@ -28,29 +29,36 @@ const SET_UP_PATIENCE: Duration = Duration::from_secs(55);
 /// So that a request stays well within its limit.
 const GRANTS_PER_REQUEST: usize = 1000;
 
-/// The saves that one project has in flight, and the units of content that all of a machine's have.
+/// A large project is filled by one client for each so many files, since one thread signs too slowly.
+const FILES_PER_CLIENT: u32 = 100_000;
+const MOST_CLIENTS: u32 = 6;
+
+/// The saves that a client has in flight in one project, and the units of content that all of a machine's have.
 const PROJECT_WINDOW: usize = 256;
+const LARGE_PROJECT_WINDOW: usize = 512;
 const MACHINE_WINDOW: u64 = 3072;
 const WINDOW_UNIT_BYTES: u64 = 16 * 1024;
 
 /// The start of the run is not fixed yet, so the lines are written with Unix times, to be [`date`]d later.
 pub async fn run(plan: &'static Plan, folder: &RunFolder) -> Result<()> {
     let recorder = Recorder::start(&folder.undated_preload(), false)?;
-    let (clock, window) = (Clock::starting_at(0), Arc::new(Semaphore::new(MACHINE_WINDOW as usize)));
+    let window = Arc::new(Semaphore::new(MACHINE_WINDOW as usize));
     let users = 0..plan.setup.workload.users as usize;
     let keys: Arc<[PublicKey]> = users.map(|user| plan.setup.key("user", user).public()).collect();
     let lab = |lab: usize| {
-        let (site, pen, window, keys) =
-            (plan.people.labs[lab].site, recorder.pen(), window.clone(), keys.clone());
+        let (site, window, keys) = (plan.people.labs[lab].site, window.clone(), keys.clone());
+        let pens: Vec<_> = (0..MOST_CLIENTS).map(|_| recorder.pen()).collect();
         at_site(plan, site, move || async move {
             let client = new_client(plan, site);
             let set_up = async |(index, project): (usize, &Project)| {
                 let user = create(plan, &client, project).await?;
                 share(&user, project, plan.people.members(index).iter().map(|id| keys[*id as usize])).await?;
                 let number = Cast::Preloader.number(plan, 0, index);
-                let actor = Actor { plan, user, number, pen: pen.clone(), site };
-                let files = stream::iter(plan.people.preloaded(index)).map(Ok);
-                files.try_for_each_concurrent(PROJECT_WINDOW, |file| save(&actor, file, &window, clock)).await
+                if project.files >= FILES_PER_CLIENT {
+                    return fill_large(plan, index, &pens, &window).await;
+                }
+                let actor = Actor { plan, user, number, pen: pens[0].clone(), site };
+                fill(&actor, plan.people.preloaded(index), PROJECT_WINDOW, &window).await
             };
             let projects = plan.people.projects.iter().enumerate().filter(|(_, project)| project.lab == lab);
             try_join_all(projects.map(set_up)).await
@@ -83,8 +91,28 @@ async fn share(owner: &User, project: &Project, team: impl Iterator<Item = Publi
     shared.map(drop).with_context(|| format!("cannot share the project {}", project.name))
 }
 
-async fn save(actor: &Actor, file: FileId, window: &Semaphore, clock: Clock) -> Result<()> {
-    let size = preloaded_size(&actor.plan.setup, file);
+async fn fill_large(plan: &'static Plan, index: usize, pens: &[Pen], window: &Arc<Semaphore>) -> Result<()> {
+    let project = &plan.people.projects[index];
+    let site = plan.people.labs[project.lab].site;
+    let clients = (project.files / FILES_PER_CLIENT).min(MOST_CLIENTS) as usize;
+    let client = |nth: usize| {
+        let (pen, window) = (pens[nth].clone(), Arc::clone(window));
+        at_site(plan, site, move || async move {
+            let user = new_client(plan, site).user(project.owner.clone());
+            let number = Cast::Preloader.number(plan, 0, nth * plan.people.projects.len() + index);
+            let files = plan.people.preloaded(index).skip(nth).step_by(clients);
+            fill(&Actor { plan, user, number, pen, site }, files, LARGE_PROJECT_WINDOW, &window).await
+        })
+    };
+    try_join_all((0..clients).map(client)).await.map(drop)
+}
+
+async fn fill(actor: &Actor, files: impl Iterator<Item = FileId>, open: usize, window: &Semaphore) -> Result<()> {
+    stream::iter(files).map(Ok).try_for_each_concurrent(open, |file| save(actor, file, window)).await
+}
+
+async fn save(actor: &Actor, file: FileId, window: &Semaphore) -> Result<()> {
+    let (size, clock) = (preloaded_size(&actor.plan.setup, file), Clock::starting_at(0));
     let _room = window.acquire_many((1 + size / WINDOW_UNIT_BYTES).min(MACHINE_WINDOW) as u32).await?;
     let occasion = Occasion { clock, phase: Phase::Preload, stream: None, due: clock.now() };
     let mut line = actor.begin(Op::Create, file, size, occasion);
