@@ -1,33 +1,23 @@
-//! Each ring's latest certified state on disk, and the deletion of the nodes that it no longer has.
+//! Each ring's latest certified state on disk.
 //!
-//! A checkpoint's nodes go first, and the record that names its root last. Nodes that it makes obsolete
-//! stay for a while, since older states are still being read and copied.
+//! A checkpoint's nodes go first, and the record that names its root last. Nodes that it no longer has stay
+//! for a while, since older states are still being read and copied.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use keel_machine::Snapshot;
-use keel_proof::map::{MissingNode, Node, NodeSource};
+use keel_proof::map::NodeSource;
 use keel_proof::state::State;
-use keel_proof::{Blob, Certificate, Directory, Epoch, Hash, Height};
+use keel_proof::{Certificate, Directory, Epoch, Hash, Height};
 use keel_proof::{RingId, Succession, Verifier};
 
 use crate::index::{Index, Table};
 use crate::loans::Loans;
-use crate::nodes::Nodes;
-
-/// Obsolete nodes outlive this many later checkpoints of their ring, as well as the configured time.
-const GRACE_CHECKPOINTS: usize = 2;
-
-/// Two states are compared in memory. If they differ in more nodes than this, the old ones are left on disk.
-const COMPARED_NODES: usize = 200_000;
-
-/// Of an abandoned ring, this many nodes are deleted after each checkpoint.
-const ABANDONED_NODES: usize = 50_000;
+use crate::nodes::{Collector, Nodes};
 
 /// What a disk keeps of a [`Snapshot`] besides its nodes. It is a claim like any other until verified.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
@@ -85,8 +75,9 @@ pub struct Checkpointer {
     nodes: Arc<Nodes>,
     grace: Duration,
     latest: BTreeMap<RingId, (Height, Hash)>,
-    /// The checkpoints whose obsolete nodes are still on disk, oldest first, and since when.
-    obsolete: BTreeMap<RingId, VecDeque<(Height, Instant)>>,
+    /// The rings that were just checkpointed, and the size of their new nodes.
+    written: BTreeMap<RingId, usize>,
+    collectors: BTreeMap<RingId, Collector>,
     /// The rings that this server has left, while any of their nodes remain.
     abandoned: BTreeSet<RingId>,
     loans: Loans,
@@ -105,14 +96,8 @@ impl Checkpointer {
         let snapshots = Checkpoint::verify_all(stored, directory, verifier, |ring| nodes.source(ring));
         let heads = snapshots.iter().map(|snapshot| (snapshot.ring(), &snapshot.certificate.head));
         let latest: BTreeMap<_, _> = heads.map(|(ring, head)| (ring, (head.height, head.root))).collect();
-        let mut lists: Vec<(RingId, Height)> =
-            index.all::<_, Vec<Hash>>(Table::Obsolete).map(|(key, _)| key).collect();
-        lists.sort_unstable();
-        let mut obsolete = BTreeMap::<_, VecDeque<_>>::new();
-        for (ring, height) in lists {
-            obsolete.entry(ring).or_default().push_back((height, Instant::now()));
-        }
-        (Self { index, nodes, grace, latest, obsolete, abandoned: BTreeSet::new(), loans }, snapshots)
+        let (written, collectors, abandoned) = Default::default();
+        (Self { index, nodes, grace, latest, written, collectors, abandoned, loans }, snapshots)
     }
 
     /// Stores the snapshots durably. A crash keeps all of them or none.
@@ -128,17 +113,9 @@ impl Checkpointer {
                 self.loans.begin(&snapshot.lineage, &mut batch);
             }
             self.abandoned.remove(&ring);
-            self.nodes.flush(ring, &snapshot.state.map().unflushed())?;
+            self.written.insert(ring, self.nodes.flush(ring, &snapshot.state.map().unflushed())?);
             batch.insert(Table::Checkpoints, &ring, &Checkpoint::of(snapshot));
             self.latest.insert(ring, (head.height, head.root));
-            if let Some((_, old_root)) = previous.filter(|(_, root)| *root != head.root) {
-                let source = Rationed(self.nodes.source(ring), COMPARED_NODES.into());
-                let state = State::stored(head.root, Arc::new(source));
-                let hashes = state.map().obsolete_since(old_root).unwrap_or_default();
-                self.nodes.uncache(ring, &hashes);
-                batch.insert(Table::Obsolete, &(ring, head.height), &hashes);
-                self.obsolete.entry(ring).or_default().push_back((head.height, Instant::now()));
-            }
         }
         batch.commit()?;
         self.index.sync()
@@ -149,51 +126,25 @@ impl Checkpointer {
         let mut batch = self.index.batch();
         batch.remove(Table::Checkpoints, &ring);
         self.loans.end(ring, &mut batch);
-        for (height, _) in self.obsolete.remove(&ring).unwrap_or_default() {
-            batch.remove(Table::Obsolete, &(ring, height));
-        }
+        self.collectors.remove(&ring);
         self.latest.remove(&ring);
         self.abandoned.insert(ring);
-        batch.commit().and_then(|()| self.collect())
+        batch.commit().and_then(|()| self.index.sync()).and_then(|()| self.collect())
     }
 
-    /// Deletes the obsolete nodes whose grace has run out, and some of those that are abandoned.
+    /// Gives back some of the space that no checkpoint needs.
     pub fn collect(&mut self) -> io::Result<()> {
         self.loans.repay(|ring| self.latest.get(&ring).map(|(_, root)| *root))?;
-        if let Some(&ring) = self.abandoned.iter().find(|ring| !self.loans.bind(**ring)) {
-            let nodes = self.index.after::<(RingId, Hash), Blob>(Table::Nodes, Some(ring));
-            let of_ring = nodes.map_while(|((of, hash), _)| (of == ring).then_some(hash));
-            let hashes: Vec<_> = of_ring.take(ABANDONED_NODES).collect();
-            self.nodes.delete(ring, &hashes)?;
-            if hashes.len() < ABANDONED_NODES {
-                self.abandoned.remove(&ring);
-            }
+        for ring in self.abandoned.extract_if(.., |ring| !self.loans.bind(*ring)) {
+            self.nodes.delete_all(ring)?;
         }
-        for (ring, lists) in self.obsolete.iter_mut().filter(|(ring, _)| !self.loans.bind(**ring)) {
-            // A ring whose checkpoint was dropped may pass through the states that had these nodes again.
-            let Some((latest, _)) = self.latest.get(ring) else { continue };
-            while lists.len() > GRACE_CHECKPOINTS
-                && let Some((height, _)) =
-                    lists.pop_front_if(|(height, since)| *height <= *latest && since.elapsed() >= self.grace)
-            {
-                let hashes: Vec<Hash> = self.index.get(Table::Obsolete, &(ring, height)).unwrap_or_default();
-                self.nodes.delete(*ring, &hashes)?;
-                let mut batch = self.index.batch();
-                batch.remove(Table::Obsolete, &(ring, height));
-                batch.commit()?;
+        for (ring, written) in std::mem::take(&mut self.written) {
+            if let Some((_, root)) = self.latest.get(&ring).filter(|_| !self.loans.bind(ring)) {
+                let collector = self.collectors.entry(ring).or_default();
+                collector.step(&self.nodes.archive(ring), *root, written, self.grace)?;
             }
         }
         Ok(())
-    }
-}
-
-/// A source that runs dry after so many nodes.
-struct Rationed(Arc<dyn NodeSource>, AtomicUsize);
-
-impl NodeSource for Rationed {
-    fn node(&self, hash: &Hash) -> Result<Arc<Node>, MissingNode> {
-        let left = self.1.try_update(Ordering::Relaxed, Ordering::Relaxed, |left| left.checked_sub(1));
-        left.map_err(|_| MissingNode(*hash)).and_then(|_| self.0.node(hash))
     }
 }
 

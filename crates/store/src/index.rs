@@ -12,7 +12,7 @@ use std::{fs, io};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use fjall::config::{PartitioningPolicy, PinningPolicy};
-use fjall::{Database, Keyspace, KeyspaceCreateOptions, KvSeparationOptions, PersistMode};
+use fjall::{Database, Keyspace, KeyspaceCreateOptions, PersistMode};
 use keel_proof::encode;
 
 use crate::device::{self, Device};
@@ -26,12 +26,8 @@ pub enum Table {
     Chunks,
     /// How much of each pack `Chunks` covers.
     Packs,
-    /// The nodes of each ring's Merkle map.
-    Nodes,
     /// Each ring's latest checkpoint.
     Checkpoints,
-    /// The nodes that each checkpoint made obsolete, until they are deleted.
-    Obsolete,
     /// Until when each chunk that the depot handled may not be discarded.
     Leases,
     /// How much has been discarded from each pack.
@@ -48,8 +44,6 @@ pub struct Index {
     folder: Arc<PathBuf>,
     device: Device,
     database: Database,
-    /// Nodes are large and short-lived, so they are kept apart from the small entries of other tables.
-    nodes: Keyspace,
     entries: Keyspace,
 }
 
@@ -85,20 +79,17 @@ impl Index {
         // Filters and block indexes of the lower levels are paged, or memory would grow with the files.
         let options = || {
             KeyspaceCreateOptions::default()
-                .max_memtable_size(memory_bytes / 8)
+                .max_memtable_size(memory_bytes / 4)
                 .index_block_pinning_policy(PinningPolicy::new([true, false]))
                 .index_block_partitioning_policy(PartitioningPolicy::new([false, true]))
                 .filter_block_partitioning_policy(PartitioningPolicy::new([false, true]))
         };
-        // Most nodes die young, so a file is rewritten only once most of it is dead.
-        let separated = KvSeparationOptions::default().separation_threshold(256).staleness_threshold(0.7);
-        let nodes = database.keyspace("nodes", || options().with_kv_separation(Some(separated)))?;
         let entries = database.keyspace("entries", options)?;
         if folder.join(SUSPECT).exists() {
-            nodes.iter().chain(entries.iter()).try_for_each(|entry| entry.into_inner().map(drop))?;
+            entries.iter().try_for_each(|entry| entry.into_inner().map(drop))?;
             fs::remove_file(folder.join(SUSPECT))?;
         }
-        Ok(Self { folder, device, database, nodes, entries })
+        Ok(Self { folder, device, database, entries })
     }
 
     pub fn get<V: BorshDeserialize>(&self, table: Table, key: &impl BorshSerialize) -> Option<V> {
@@ -111,7 +102,7 @@ impl Index {
         table: Table,
         key: &impl BorshSerialize,
     ) -> io::Result<Option<V>> {
-        let value = self.keyspace(table).get(encode(&(table, key))).map_err(to_io)?;
+        let value = self.entries.get(encode(&(table, key))).map_err(to_io)?;
         value.map(|value| borsh::from_slice(&value)).transpose()
     }
 
@@ -129,7 +120,7 @@ impl Index {
         key: Option<impl BorshSerialize>,
     ) -> impl Iterator<Item = (K, V)> {
         let start = key.map_or(encode(&table), |key| encode(&(table, key)));
-        let entries = self.keyspace(table).range((Excluded(start), Excluded(vec![table as u8 + 1])));
+        let entries = self.entries.range((Excluded(start), Excluded(vec![table as u8 + 1])));
         entries
             .map_while(|entry| entry.into_inner().ok())
             .filter_map(|(key, value)| borsh::from_slice(&key[1..]).ok().zip(borsh::from_slice(&value).ok()))
@@ -139,28 +130,9 @@ impl Index {
         Batch { index: self, changes: self.database.batch() }
     }
 
-    /// Writes entries durably, straight into a file of the tree. A batch would write them twice: to the
-    /// journal and then there. The keys must differ, and be in the order of their encodings.
-    pub fn ingest<K: BorshSerialize, V: BorshSerialize>(
-        &self,
-        table: Table,
-        entries: impl Iterator<Item = (K, V)>,
-    ) -> io::Result<()> {
-        self.written(self.keyspace(table).start_ingestion().and_then(|mut ingestion| {
-            for (key, value) in entries {
-                ingestion.write(encode(&(table, key)), encode(&value))?;
-            }
-            ingestion.finish()
-        }))
-    }
-
     /// Makes every committed batch durable.
     pub fn sync(&self) -> io::Result<()> {
         self.written(self.database.persist(PersistMode::SyncData)).map(|()| self.device.delay())
-    }
-
-    fn keyspace(&self, table: Table) -> &Keyspace {
-        if matches!(table, Table::Nodes) { &self.nodes } else { &self.entries }
     }
 
     fn written(&self, result: fjall::Result<()>) -> io::Result<()> {
@@ -175,11 +147,11 @@ impl Index {
 
 impl Batch<'_> {
     pub fn insert(&mut self, table: Table, key: &impl BorshSerialize, value: &impl BorshSerialize) {
-        self.changes.insert(self.index.keyspace(table), encode(&(table, key)), encode(value));
+        self.changes.insert(&self.index.entries, encode(&(table, key)), encode(value));
     }
 
     pub fn remove(&mut self, table: Table, key: &impl BorshSerialize) {
-        self.changes.remove(self.index.keyspace(table), encode(&(table, key)));
+        self.changes.remove(&self.index.entries, encode(&(table, key)));
     }
 
     /// The changes can be read at once, and are durable after [`Index::sync`].
@@ -205,17 +177,15 @@ mod tests {
     #[test]
     fn the_byte_of_every_table() {
         use Table::*;
-        for table in [Chunks, Packs, Nodes, Checkpoints, Obsolete, Leases, Losses, Loans, Scrub] {
+        for table in [Chunks, Packs, Checkpoints, Leases, Losses, Loans, Scrub] {
             let pinned = match table {
                 Chunks => 0,
                 Packs => 1,
-                Nodes => 2,
-                Checkpoints => 3,
-                Obsolete => 4,
-                Leases => 5,
-                Losses => 6,
-                Loans => 7,
-                Scrub => 8,
+                Checkpoints => 2,
+                Leases => 3,
+                Losses => 4,
+                Loans => 5,
+                Scrub => 6,
             };
             assert_eq!((encode(&table), table as u8), (vec![pinned], pinned));
         }

@@ -152,9 +152,11 @@ impl Lane {
             (Some(pack), None) => self.shared.device.sync(&pack)?,
             (None, None) => {}
         }
+        if std::mem::take(&mut self.unsynced_nodes) {
+            self.shared.nodes.sync()?;
+        }
         // The depot's leases are in the index, and may be from before a restart.
-        let leases = self.part == Part::Depot && self.ticket.is_some();
-        if std::mem::take(&mut self.unsynced_nodes) || leases {
+        if self.part == Part::Depot && self.ticket.is_some() {
             self.shared.index.sync()?;
         }
         self.unsynced_bytes = 0;

@@ -3,9 +3,10 @@
 //! ```text
 //! log/     votes and the voting key    all that was synced, or amnesia
 //! packs/   chunks kept for good        append-only, one open pack for each part; rewritten when wasteful
-//! index/   chunks' places, Merkle nodes, checkpoints; rebuilt from packs and peers if damaged
+//! nodes/   each ring's Merkle map      append-only; rewritten when mostly dead; copied from peers if damaged
+//! index/   chunks' places, leases, checkpoints; rebuilt from packs and peers if damaged
 //! cache/   evictable chunks            never synced, emptied at each start
-//! format-1 an empty file; its name says how the rest is laid out
+//! format-2 an empty file; its name says how the rest is laid out
 //! ```
 //!
 //! A write is made readable and queued on the caller's thread. The part's lane puts it on disk, and a
@@ -278,7 +279,7 @@ impl Shared {
         let cache = Cache::open(folder.join("cache"), config.cache_bytes - config.hot_bytes())?;
         let index = Index::open(folder.join("index"), device, config.memory_bytes / 4)?;
         let kept = Arc::new(Kept::open(folder.join("packs"), device, index.clone())?);
-        let nodes = Arc::new(Nodes::new(index.clone(), config.memory_bytes / 2));
+        let nodes = Arc::new(Nodes::open(folder.join("nodes"), device, config.memory_bytes / 2)?);
         device.sync_folder(folder)?;
         Ok(Self { folder: folder.into(), device, index, kept, cache, nodes, report })
     }

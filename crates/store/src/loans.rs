@@ -69,7 +69,6 @@ impl Loans {
         if !wanted.is_empty() {
             return Ok(());
         }
-        self.index.sync()?;
         let index = self.index.clone();
         let mut batch = index.batch();
         self.end(ring, &mut batch);

@@ -107,7 +107,12 @@ async fn fill_large(plan: &'static Plan, index: usize, pens: &[Pen], window: &Ar
     try_join_all((0..clients).map(client)).await.map(drop)
 }
 
-async fn fill(actor: &Actor, files: impl Iterator<Item = FileId>, open: usize, window: &Semaphore) -> Result<()> {
+async fn fill(
+    actor: &Actor,
+    files: impl Iterator<Item = FileId>,
+    open: usize,
+    window: &Semaphore,
+) -> Result<()> {
     stream::iter(files).map(Ok).try_for_each_concurrent(open, |file| save(actor, file, window)).await
 }
 

@@ -1,4 +1,4 @@
-//! What a disk needs to know of a map: which nodes are new, and which it no longer needs.
+//! What a disk needs to know of a map: which nodes are new, and which it still needs.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -34,49 +34,25 @@ impl Map {
         let nodes = Arc::new(Borrowing { own: nodes, lender: Arc::clone(&self.nodes) });
         Self { root: Link { hash: self.root.hash, held }, nodes }
     }
-
-    /// The nodes of an earlier, flushed map that this one lacks, and so every later one too.
-    /// It reads only the nodes in which the two differ.
-    pub fn obsolete_since(&self, old_root: Hash) -> Result<Vec<Hash>, MissingNode> {
-        let mut old = Frontier::from([(old_root, Link::stored(old_root))]);
-        let mut new = Frontier::from([(self.root.hash, self.root.clone())]);
-        let mut obsolete = Vec::new();
-        // First the table of sections, then the sections that differ. A shared node is at one level in
-        // both maps, so going down level by level meets it in both frontiers at once.
-        while !old.is_empty() {
-            let (mut old_sections, mut new_sections) = (Frontier::new(), Frontier::new());
-            while let Some(level) = self.highest_difference(&mut old, &mut new)? {
-                obsolete.extend(expand(&mut old, level, &mut old_sections));
-                expand(&mut new, level, &mut new_sections);
-            }
-            (old, new) = (old_sections, new_sections);
-        }
-        Ok(obsolete)
-    }
-
-    /// Drops what the frontiers share, and loads the rest.
-    fn highest_difference(&self, old: &mut Frontier, new: &mut Frontier) -> Result<Option<u8>, MissingNode> {
-        old.retain(|hash, _| new.remove(hash).is_none());
-        let mut highest = None;
-        for link in old.values_mut().chain(new.values_mut()) {
-            let node = link.load(&*self.nodes)?;
-            highest = highest.max(Some(node.level()));
-            link.held = Some(node);
-        }
-        Ok(highest)
-    }
 }
 
-type Frontier = BTreeMap<Hash, Link>;
-
-/// Replaces the loaded nodes of one level by their children, and gives their hashes.
-fn expand(frontier: &mut Frontier, level: u8, sections: &mut Frontier) -> Vec<Hash> {
-    let at_level = |link: &Link| link.held.as_ref().is_some_and(|node| node.level() == level);
-    let nodes: Vec<_> =
-        frontier.extract_if(.., |_, link| at_level(link)).filter_map(|(_, link)| link.held).collect();
-    let children = nodes.iter().flat_map(|node| (0..node.len()).map_while(|index| node.link(index)));
-    if level == 0 { sections } else { frontier }.extend(children.map(|link| (link.hash, link)));
-    nodes.iter().map(|node| node.hash()).collect()
+/// Names every node of a stored map. It reads no leaf of a section, unless that is all the section has.
+pub fn each_hash(
+    nodes: &dyn NodeSource,
+    root: Hash,
+    mut visit: impl FnMut(&Hash),
+) -> Result<(), MissingNode> {
+    let mut wanted = vec![(root, false)];
+    while let Some((hash, in_section)) = wanted.pop() {
+        visit(&hash);
+        let node = nodes.node(&hash)?;
+        if in_section && node.level() == 1 {
+            node.children().for_each(|leaf| visit(&leaf));
+        } else {
+            wanted.extend(node.children().map(|child| (child, in_section || node.level() == 0)));
+        }
+    }
+    Ok(())
 }
 
 struct Pinned {

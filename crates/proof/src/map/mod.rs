@@ -24,6 +24,7 @@ use crate::Hash;
 pub(crate) use cursor::{Cursor, Reader};
 pub(crate) use editor::Editor;
 pub(crate) use fetch::{Fetch, Recorder, Replay};
+pub use flush::each_hash;
 pub use node::Node;
 pub use source::{MemoryNodes, MissingNode, NodeSource};
 

@@ -144,20 +144,20 @@ proptest! {
     fn a_disk_that_deletes_the_obsolete_keeps_exactly_the_live(batches in batches()) {
         let ((mut map, nodes), mut model, mut deleted) = (empty(), Model::new(), BTreeSet::new());
         nodes.flush(&map);
-        let mut checkpoint = map.root();
+        let mut stored = BTreeSet::from([map.root()]);
         for (changes, flush) in batches {
             map = apply(&map, &mut model, &changes);
             let live = reachable(map.root(), &*map.pin());
             prop_assert!(live.is_disjoint(&deleted), "a deleted hash came back");
             if flush {
-                let obsolete = map.obsolete_since(checkpoint).unwrap();
                 nodes.flush(&map);
-                prop_assert_eq!(&obsolete, &Map::stored(map.root(), nodes.clone()).obsolete_since(checkpoint).unwrap());
-                for hash in obsolete {
+                let mut named = BTreeSet::new();
+                each_hash(&*nodes, map.root(), |hash| assert!(named.insert(*hash))).unwrap();
+                for &hash in stored.difference(&named) {
                     prop_assert!(nodes.remove(&hash).is_some() && deleted.insert(hash));
                 }
                 prop_assert_eq!(reachable(map.root(), &*nodes).len(), nodes.len());
-                checkpoint = map.root();
+                stored = named;
             }
         }
     }

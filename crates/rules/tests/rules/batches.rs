@@ -127,8 +127,14 @@ fn a_damaged_disk_makes_no_block_and_blames_no_proposer() {
     let (entry, mut draft) = (write(&mut ring), ring.draft());
     draft.push(entry.clone()).unwrap();
     let (block, executed) = draft.finish().unwrap();
-    for hash in executed.state.map().obsolete_since(ring.tip.head.root).unwrap() {
-        ring.nodes.remove(&hash);
+    let hashes = |state: &keel_proof::state::State| {
+        let mut hashes = std::collections::BTreeSet::new();
+        keel_proof::map::each_hash(&*state.map().pin(), state.root(), |hash| _ = hashes.insert(*hash))
+            .unwrap();
+        hashes
+    };
+    for replaced in hashes(&ring.tip.state).difference(&hashes(&executed.state)) {
+        ring.nodes.remove(replaced);
     }
     assert!(matches!(ring.check(&block), Err(Error::Missing(_))));
     let mut draft = ring.draft();

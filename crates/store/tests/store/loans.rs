@@ -35,6 +35,14 @@ fn an_offshoot_keeps_its_state_through_restarts_when_its_parent_moves_on_or_is_a
         let parent = saved(&running.recovered.snapshots[0].state, 0..2000);
         running.checkpoint(certify(lineage.clone(), height, &parent, None));
     }
+    // Space is given back only by a process that has outlived the grace.
+    let mut parent = running.recovered.snapshots[0].state.clone();
+    for height in 9..25 {
+        parent = saved(&parent, 0..2000);
+        running.checkpoint(certify(lineage.clone(), height, &parent, None));
+    }
+    drop((running, parent));
+    running = server.start();
     let whole = |state: State| (0..2000).all(|file| state.latest(&key(file)).is_ok());
     assert!(!whole(State::stored(root, running.store.nodes(RING))), "the parent's nodes are collected");
     running.store.write(Part::Tree, Write::Abandon(RING));

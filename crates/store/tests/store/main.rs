@@ -3,12 +3,12 @@
 mod fixture;
 mod leases;
 mod loans;
+mod nodes;
 mod reclaim;
 
 use std::fs;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
-use std::time::Duration;
 
 use fixture::{RING, Server, chunk, key, saved};
 use keel_machine::{Disk, Part, Ticket, Write};
@@ -184,28 +184,6 @@ fn copied_nodes_are_readable_at_once_and_make_a_state() {
     drop((running, theirs, ours));
     let running = server.start();
     assert!((0..500).all(|file| running.recovered.snapshots[0].state.latest(&key(file)).unwrap().is_some()));
-}
-
-#[test]
-fn obsolete_nodes_go_after_their_grace_and_live_ones_never() {
-    for (grace, collected) in [(Duration::ZERO, true), (Duration::from_secs(3600), false)] {
-        let mut server = used_primary();
-        server.config.node_grace = grace;
-        let mut roots = Vec::new();
-        for height in 6..12 {
-            let running = server.start();
-            let state = saved(&running.recovered.snapshots[0].state, (0..500).step_by(height as usize * 9));
-            roots.push(state.root());
-            running.checkpoint(server.certify(height, &state));
-        }
-        let running = server.start();
-        let whole = |root| {
-            let state = State::stored(root, running.store.nodes(RING));
-            (0..500).all(|file| state.latest(&key(file)).is_ok())
-        };
-        assert_eq!(whole(roots[0]), !collected);
-        assert!(roots[3..].iter().copied().all(whole));
-    }
 }
 
 #[test]

@@ -1,0 +1,208 @@
+//! One ring's nodes on disk: a folder of segments, and in memory the place of every node in them.
+//!
+//! So a node costs one read, and nothing but its own bytes is written for it. A place takes about 30 bytes,
+//! and a node holds about eight versions.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs::{self, File};
+use std::io;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering};
+
+use keel_proof::Hash;
+use keel_proof::map::Node;
+use parking_lot::{Mutex, RwLock};
+
+use super::segment::{self, Label, Table, Tag, Writer};
+use crate::device::{self, Device};
+
+/// A segment is closed at one part in this many of its archive, within these limits.
+const SEGMENTS: u64 = 8;
+pub const LEAST_SEGMENT_BYTES: u64 = 1 << 20;
+const MOST_SEGMENT_BYTES: u64 = 64 << 20;
+
+const OPEN_SEGMENTS: usize = 256;
+
+/// Readers wait while this many places are added or removed.
+const PLACES_AT_ONCE: usize = 128;
+
+/// What all of a server's archives share. No two segments have the same number.
+pub struct Files {
+    device: Device,
+    last_number: AtomicU32,
+    readers: quick_cache::sync::Cache<u32, Arc<File>>,
+}
+
+pub struct Archive {
+    folder: PathBuf,
+    files: Arc<Files>,
+    /// Each node's label, with the number of its segment.
+    places: RwLock<BTreeSet<(Label, u32)>>,
+    /// Those that are closed.
+    segments: Mutex<BTreeMap<u32, Segment>>,
+    writer: Mutex<Option<Writer>>,
+}
+
+#[derive(Clone, Copy)]
+pub struct Segment {
+    pub length: u64,
+    /// The highest serial in it.
+    pub newest: u64,
+    /// It can still be read, but no longer counts as holding anything.
+    pub is_retired: bool,
+}
+
+impl Files {
+    pub fn new(device: Device) -> Self {
+        Self { device, last_number: 0.into(), readers: quick_cache::sync::Cache::new(OPEN_SEGMENTS) }
+    }
+}
+
+impl Archive {
+    /// The folder is made by the first write.
+    pub fn empty(folder: PathBuf, files: Arc<Files>) -> Self {
+        let (places, segments, writer) = Default::default();
+        Self { folder, files, places, segments, writer }
+    }
+
+    pub fn open(folder: PathBuf, files: Arc<Files>) -> io::Result<Self> {
+        let (archive, mut places) = (Self::empty(folder, files), Vec::new());
+        for number in device::numbers_in(&archive.folder)?.into_iter().filter_map(|it| it.try_into().ok()) {
+            let table = archive.table(number)?;
+            places.extend(table.labels.iter().map(|label| (*label, number)));
+            archive.list(number, &table);
+            archive.files.last_number.fetch_max(number, Ordering::Relaxed);
+        }
+        *archive.places.write() = places.into_iter().collect();
+        Ok(archive)
+    }
+
+    pub fn read(&self, hash: &Hash) -> Option<Node> {
+        self.read_among(hash, |_| true)
+    }
+
+    /// Leaves out the nodes of which there is a sound copy. They can be read at once.
+    pub fn append(&self, nodes: &[Arc<Node>]) -> io::Result<()> {
+        let mut open = self.writer.lock();
+        let counts = |number| self.segments.lock().get(&number).is_none_or(|segment| !segment.is_retired);
+        let is_new = |node: &&Node| self.read_among(&node.hash(), counts).is_none();
+        let new: Vec<&Node> = nodes.iter().map(|node| &**node).filter(is_new).collect();
+        if new.is_empty() {
+            return Ok(());
+        }
+        let writer = match &mut *open {
+            Some(writer) => writer,
+            none => none.insert(self.create_segment()?),
+        };
+        let number = writer.number;
+        for labels in writer.append(&new)?.chunks(PLACES_AT_ONCE) {
+            self.places.write().extend(labels.iter().map(|label| (*label, number)));
+        }
+        if u64::from(writer.table.length)
+            >= (self.bytes() / SEGMENTS).clamp(LEAST_SEGMENT_BYTES, MOST_SEGMENT_BYTES)
+        {
+            writer.close(self.files.device)?;
+            self.list(number, &writer.table);
+            *open = None;
+        }
+        Ok(())
+    }
+
+    pub fn sync(&self) -> io::Result<()> {
+        self.writer.lock().as_mut().map_or(Ok(()), |writer| writer.sync(self.files.device))
+    }
+
+    /// Of the segments that are closed and not retired.
+    pub fn bytes(&self) -> u64 {
+        self.segments
+            .lock()
+            .values()
+            .filter(|segment| !segment.is_retired)
+            .map(|segment| segment.length)
+            .sum()
+    }
+
+    /// Each closed segment, and how many of its bytes have one of these tags.
+    pub fn weigh(&self, tags: &[Tag]) -> Vec<(u32, Segment, u64)> {
+        let mut weights = BTreeMap::<u32, u64>::new();
+        for (label, number) in tags.iter().flat_map(|tag| self.places_of(*tag)) {
+            *weights.entry(number).or_default() += u64::from(label.size);
+        }
+        let weighed =
+            |(number, segment): (&u32, &Segment)| (*number, *segment, weights.remove(number).unwrap_or(0));
+        self.segments.lock().iter().map(weighed).collect()
+    }
+
+    /// Gives the segment's labels. Whatever of it is still wanted must be appended again.
+    pub fn retire(&self, number: u32) -> io::Result<Vec<Label>> {
+        self.segments.lock().entry(number).and_modify(|segment| segment.is_retired = true);
+        Ok(self.table(number)?.labels)
+    }
+
+    /// `None` if the node is damaged. Any other failure may pass, and is an error.
+    pub fn read_at(&self, label: Label, number: u32) -> io::Result<Option<Node>> {
+        let open = || File::open(self.path(number)).map(Arc::new);
+        match self.files.readers.get_or_insert_with(&number, open).and_then(|file| label.read(&file)) {
+            Err(error) if device::is_damage(&error) => Ok(None),
+            read => read,
+        }
+    }
+
+    pub fn delete(&self, number: u32) -> io::Result<()> {
+        for labels in self.table(number)?.labels.chunks(PLACES_AT_ONCE) {
+            let mut places = self.places.write();
+            labels.iter().for_each(|label| _ = places.remove(&(*label, number)));
+        }
+        self.segments.lock().remove(&number);
+        segment::remove(&self.path(number))?;
+        self.files.readers.remove(&number);
+        Ok(())
+    }
+
+    pub fn delete_all(&self) -> io::Result<()> {
+        let mut writer = self.writer.lock();
+        let _places = std::mem::take(&mut *self.places.write());
+        let closed = std::mem::take(&mut *self.segments.lock()).into_keys();
+        closed
+            .chain(writer.take().map(|it| it.number))
+            .for_each(|number| drop(self.files.readers.remove(&number)));
+        device::remove_folder(&self.folder)
+    }
+
+    fn read_among(&self, hash: &Hash, segments: impl Fn(u32) -> bool) -> Option<Node> {
+        let places = self.places_of(Tag::of(hash)).into_iter().filter(|(_, number)| segments(*number));
+        let read = |(label, number)| {
+            let warn =
+                |error: &io::Error| tracing::warn!("cannot read {}: {error}", self.path(number).display());
+            self.read_at(label, number).inspect_err(warn).ok()?
+        };
+        places.filter_map(read).find(|node| node.hash() == *hash)
+    }
+
+    fn places_of(&self, tag: Tag) -> Vec<(Label, u32)> {
+        let first = (Label { tag, offset: 0, size: 0 }, 0);
+        self.places.read().range(first..).take_while(|(label, _)| label.tag == tag).copied().collect()
+    }
+
+    fn create_segment(&self) -> io::Result<Writer> {
+        if !self.folder.exists() {
+            fs::create_dir(&self.folder).and_then(|()| self.files.device.sync_name(&self.folder))?;
+        }
+        let number = self.files.last_number.fetch_add(1, Ordering::Relaxed) + 1;
+        Writer::create(&self.folder, number, self.files.device)
+    }
+
+    fn list(&self, number: u32, table: &Table) {
+        let segment = Segment { length: table.length.into(), newest: table.newest, is_retired: false };
+        self.segments.lock().insert(number, segment);
+    }
+
+    fn table(&self, number: u32) -> io::Result<Table> {
+        Table::of(&self.path(number), self.files.device)
+    }
+
+    fn path(&self, number: u32) -> PathBuf {
+        device::numbered(&self.folder, number.into())
+    }
+}

@@ -1,0 +1,121 @@
+//! Giving back the space of the nodes that a ring's state no longer has.
+//!
+//! Each time an archive has grown by half, the checkpoint's branches are walked, which names every live node. The
+//! segments with few of those are retired: what is live is appended again, and after a grace they are deleted.
+//! Nothing is recorded for this, so a crash loses nothing, and no node can be overlooked for ever.
+//!
+//! ⚠ A node that is younger than the root may belong to a later state, or to a copy under way. A segment that has
+//! one stays. An older node that the root lacks never returns.
+
+use std::collections::VecDeque;
+use std::io;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use keel_proof::Hash;
+use keel_proof::map::{self, MissingNode, Node, NodeSource};
+
+use super::archive::{Archive, LEAST_SEGMENT_BYTES, Segment};
+use super::segment::Tag;
+
+/// A segment is retired when less than one part in this many is live. So two bytes freed cost at most one written.
+const LIVE_ONE_IN: u64 = 3;
+
+/// A retired segment outlives this many later checkpoints of its ring, as well as the configured time.
+const GRACE_CHECKPOINTS: u64 = 2;
+
+/// A state may also shrink, so a round begins after this many checkpoints even if the archive has not grown.
+const ROUND_CHECKPOINTS: u64 = 360;
+
+/// After a checkpoint, about as much is moved as it wrote, and at least this.
+const LEAST_STEP_BYTES: usize = 4 << 20;
+
+#[derive(Default)]
+pub struct Collector {
+    checkpoints: u64,
+    /// The root of the last round, and at which checkpoint it began.
+    round: (Hash, u64),
+    /// What that round looked at and did not free.
+    settled_bytes: u64,
+    /// Sorted. Kept while there are victims.
+    live: Vec<Tag>,
+    /// The emptiest is last.
+    victims: Vec<u32>,
+    /// Oldest first: when, and at which checkpoint.
+    retired: VecDeque<(u32, Instant, u64)>,
+}
+
+/// Reads past the cache, which a walk would only flood.
+struct Uncached<'a>(&'a Archive);
+
+impl NodeSource for Uncached<'_> {
+    fn node(&self, hash: &Hash) -> Result<Arc<Node>, MissingNode> {
+        self.0.read(hash).map(Arc::new).ok_or(MissingNode(*hash))
+    }
+}
+
+impl Collector {
+    /// For after a checkpoint of this root is durable. `written` is the size of its new nodes.
+    pub fn step(&mut self, archive: &Archive, root: Hash, written: usize, grace: Duration) -> io::Result<()> {
+        self.checkpoints += 1;
+        if self.is_due(archive, root) {
+            self.round = (root, self.checkpoints);
+            // What lies below a lost node is unknown, so nothing goes until the ring has mended it.
+            self.choose_victims(archive, root).unwrap_or_else(|_| self.settled_bytes = archive.bytes());
+        }
+        let mut moved = 0;
+        while let Some(victim) = self.victims.pop_if(|_| moved < written.max(LEAST_STEP_BYTES)) {
+            moved += self.retire(archive, victim)?;
+        }
+        if self.victims.is_empty() {
+            self.live = Vec::new();
+        }
+        let is_spent = |(_, since, checkpoint): &mut (_, Instant, u64)| {
+            since.elapsed() >= grace && *checkpoint + GRACE_CHECKPOINTS <= self.checkpoints
+        };
+        while let Some((number, ..)) = self.retired.pop_front_if(is_spent) {
+            archive.delete(number)?;
+        }
+        Ok(())
+    }
+
+    fn is_due(&self, archive: &Archive, root: Hash) -> bool {
+        let has_grown = archive.bytes() > self.settled_bytes / 2 * 3 + LEAST_SEGMENT_BYTES;
+        let (last_root, began) = self.round;
+        self.victims.is_empty()
+            && root != last_root
+            && (has_grown || began + ROUND_CHECKPOINTS <= self.checkpoints)
+    }
+
+    fn choose_victims(&mut self, archive: &Archive, root: Hash) -> Result<(), MissingNode> {
+        let (source, mut live) = (Uncached(archive), Vec::new());
+        let serial = source.node(&root)?.serial();
+        map::each_hash(&source, root, |hash| live.push(Tag::of(hash)))?;
+        live.sort_unstable();
+        let mut segments = archive.weigh(&live);
+        segments.retain(|(_, segment, _)| !segment.is_retired && segment.newest <= serial);
+        // Every start leaves a short segment, and those are merged in passing.
+        let is_sparse =
+            |segment: &Segment, live| live * LIVE_ONE_IN < segment.length.max(LEAST_SEGMENT_BYTES);
+        let stays = |(_, segment, live): &(u32, Segment, u64)| {
+            if is_sparse(segment, *live) { *live } else { segment.length }
+        };
+        self.settled_bytes = segments.iter().map(stays).sum();
+        segments.retain(|(_, segment, live)| is_sparse(segment, *live));
+        segments.sort_by_key(|(_, segment, live)| std::cmp::Reverse(live * 1000 / segment.length.max(1)));
+        (self.live, self.victims) = (live, segments.into_iter().map(|(number, ..)| number).collect());
+        Ok(())
+    }
+
+    /// Gives the bytes moved.
+    fn retire(&mut self, archive: &Archive, number: u32) -> io::Result<usize> {
+        let mut nodes = Vec::new();
+        for label in archive.retire(number)?.into_iter().filter(|it| self.live.binary_search(&it.tag).is_ok())
+        {
+            nodes.extend(archive.read_at(label, number)?.map(Arc::new));
+        }
+        let moved = super::write_gently(archive, &nodes, |_| ())?;
+        self.retired.push_back((number, Instant::now(), self.checkpoints));
+        Ok(moved)
+    }
+}

@@ -1,0 +1,156 @@
+//! The nodes of every ring's Merkle map: in an archive for each ring, behind a bounded cache of decoded ones.
+
+mod archive;
+mod collector;
+mod segment;
+
+use std::collections::HashMap;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+use std::{fs, io, thread};
+
+use keel_proof::map::{MissingNode, Node, NodeSource};
+use keel_proof::{Blob, Hash, RingId};
+use parking_lot::{Mutex, RwLock};
+use quick_cache::sync::Cache;
+
+use crate::device::{self, Device};
+use archive::{Archive, Files};
+
+pub use collector::Collector;
+
+/// Nodes are synced in pieces of about this size, since a vote's sync may queue behind one.
+const PIECE_BYTES: usize = 512 << 10;
+
+/// Pieces are this far apart, unless the whole would then take longer than its limit.
+const PIECE_SPACING: Duration = Duration::from_millis(25);
+const LONGEST_WRITE: Duration = Duration::from_secs(4);
+
+/// Two rings may have a node in common, and each keeps its own.
+type Name = (RingId, Hash);
+
+pub struct Nodes {
+    folder: PathBuf,
+    files: Arc<Files>,
+    archives: RwLock<HashMap<RingId, Arc<Archive>>>,
+    decoded: Cache<Name, Arc<Node>, BySize>,
+    /// Copied from a peer, and not yet in an archive.
+    queued: Mutex<HashMap<Name, Blob>>,
+    /// Where an offshoot finds the nodes that it has not copied yet: see [`crate::loans`].
+    lenders: Mutex<HashMap<RingId, Vec<RingId>>>,
+}
+
+#[derive(Clone)]
+struct BySize;
+
+impl quick_cache::Weighter<Name, Arc<Node>> for BySize {
+    fn weight(&self, _: &Name, node: &Arc<Node>) -> u64 {
+        node.bytes().len() as u64 + 384
+    }
+}
+
+struct OfRing(Arc<Nodes>, RingId);
+
+impl NodeSource for OfRing {
+    fn node(&self, hash: &Hash) -> Result<Arc<Node>, MissingNode> {
+        self.0.own(self.1, hash).or_else(|| self.0.borrowed(self.1, hash)).ok_or(MissingNode(*hash))
+    }
+}
+
+impl Nodes {
+    pub fn open(folder: PathBuf, device: Device, memory_bytes: u64) -> io::Result<Self> {
+        fs::create_dir_all(&folder)?;
+        let files = Arc::new(Files::new(device));
+        let open = |ring| {
+            let archive = Archive::open(device::numbered(&folder, ring), Arc::clone(&files))?;
+            Ok((RingId(ring), Arc::new(archive)))
+        };
+        let archives =
+            RwLock::new(device::numbers_in(&folder)?.into_iter().map(open).collect::<io::Result<_>>()?);
+        let decoded = Cache::with_weighter((memory_bytes >> 11) as usize, memory_bytes, BySize);
+        Ok(Self { folder, files, archives, decoded, queued: Mutex::default(), lenders: Mutex::default() })
+    }
+
+    pub fn source(self: &Arc<Self>, ring: RingId) -> Arc<dyn NodeSource> {
+        Arc::new(OfRing(Arc::clone(self), ring))
+    }
+
+    pub fn own(&self, ring: RingId, hash: &Hash) -> Option<Arc<Node>> {
+        self.decoded.get(&(ring, *hash)).or_else(|| self.load(ring, hash))
+    }
+
+    pub fn borrowed(&self, ring: RingId, hash: &Hash) -> Option<Arc<Node>> {
+        let lenders = self.lenders.lock().get(&ring)?.clone();
+        lenders.into_iter().find_map(|lender| self.own(lender, hash))
+    }
+
+    pub fn set_lenders(&self, ring: RingId, lenders: Vec<RingId>) {
+        self.lenders.lock().insert(ring, lenders);
+    }
+
+    pub fn archive(&self, ring: RingId) -> Arc<Archive> {
+        if let Some(archive) = self.archives.read().get(&ring) {
+            return Arc::clone(archive);
+        }
+        let empty = || Archive::empty(device::numbered(&self.folder, ring.0), Arc::clone(&self.files)).into();
+        Arc::clone(self.archives.write().entry(ring).or_insert_with(empty))
+    }
+
+    /// Makes copied nodes readable until they are inserted.
+    pub fn queue(&self, ring: RingId, nodes: &[(Hash, Blob)]) {
+        self.queued.lock().extend(nodes.iter().map(|(hash, bytes)| ((ring, *hash), bytes.clone())));
+    }
+
+    /// They are durable after [`Self::sync`], or the ring's next checkpoint.
+    pub fn insert_queued(&self, ring: RingId, nodes: &[(Hash, Blob)]) -> io::Result<()> {
+        let decoded = nodes.iter().filter_map(|(_, bytes)| Node::decode(bytes.clone()).ok());
+        self.archive(ring).append(&Vec::from_iter(decoded.map(Arc::new)))?;
+        let mut queued = self.queued.lock();
+        nodes.iter().for_each(|(hash, _)| drop(queued.remove(&(ring, *hash))));
+        Ok(())
+    }
+
+    pub fn sync(&self) -> io::Result<()> {
+        let archives: Vec<_> = self.archives.read().values().cloned().collect();
+        archives.iter().try_for_each(|archive| archive.sync())
+    }
+
+    /// Stores a map's new nodes durably, children first, so that the map can let go of them. Gives their size.
+    pub fn flush(&self, ring: RingId, nodes: &[Arc<Node>]) -> io::Result<usize> {
+        write_gently(&self.archive(ring), nodes, |node| {
+            self.decoded.insert((ring, node.hash()), Arc::clone(node));
+            node.mark_flushed();
+        })
+    }
+
+    pub fn delete_all(&self, ring: RingId) -> io::Result<()> {
+        self.archive(ring).delete_all()?;
+        self.decoded.retain(|(of, _), _| *of != ring);
+        Ok(())
+    }
+
+    fn load(&self, ring: RingId, hash: &Hash) -> Option<Arc<Node>> {
+        let queued = self.queued.lock().get(&(ring, *hash)).cloned();
+        let node = Arc::new(match queued {
+            Some(bytes) => Node::decode(bytes).ok().filter(|node| node.hash() == *hash)?,
+            None => self.archive(ring).read(hash)?,
+        });
+        self.decoded.insert((ring, *hash), Arc::clone(&node));
+        Some(node)
+    }
+}
+
+/// Leaves the whole archive durable, and gives the nodes' size.
+fn write_gently(archive: &Archive, nodes: &[Arc<Node>], stored: impl Fn(&Arc<Node>)) -> io::Result<usize> {
+    let bytes: usize = nodes.iter().map(|node| node.bytes().len()).sum();
+    let pieces = bytes.div_ceil(PIECE_BYTES).max(1);
+    let (start, spacing) = (Instant::now(), PIECE_SPACING.min(LONGEST_WRITE / pieces as u32));
+    for (nth, piece) in (0..).zip(nodes.chunks(nodes.len().div_ceil(pieces).max(1))) {
+        thread::sleep((spacing * nth).saturating_sub(start.elapsed()));
+        archive.append(piece)?;
+        archive.sync()?;
+        piece.iter().for_each(&stored);
+    }
+    archive.sync().map(|()| bytes)
+}

@@ -1,0 +1,190 @@
+//! A segment is a file of one ring's nodes, end to end. It is only appended to, and only by the process that
+//! made it. Once it is synced for the last time, a table of its nodes is written beside it.
+//!
+//! ```text
+//! segment = (size:u32 tag:u64 node)*
+//! table   = checksum:[u8; 32] length:u32 newest:u64 count:u32 (tag:u64 offset:u32 size:u32)*
+//! ```
+//!
+//! A table only saves a start from reading the segment, so it is never synced.
+
+use std::fs::{self, File};
+use std::io::{self, Read, Write};
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use keel_proof::map::Node;
+use keel_proof::{Hash, encode};
+
+use crate::device::{self, Device};
+
+const FRAME_BYTES: usize = 12;
+
+/// The start of a hash. Two nodes may have the same one, so it only says where to look.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub struct Tag([u8; 8]);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub struct Label {
+    pub tag: Tag,
+    /// Of the node's own bytes.
+    pub offset: u32,
+    pub size: u32,
+}
+
+#[derive(Default, BorshSerialize, BorshDeserialize)]
+pub struct Table {
+    pub length: u32,
+    /// The highest serial among the nodes.
+    pub newest: u64,
+    pub labels: Vec<Label>,
+}
+
+pub struct Writer {
+    pub number: u32,
+    pub table: Table,
+    path: PathBuf,
+    file: File,
+    is_synced: bool,
+}
+
+impl Tag {
+    pub fn of(hash: &Hash) -> Self {
+        Self(*hash.0.first_chunk().expect("a hash has eight bytes"))
+    }
+}
+
+impl Label {
+    /// `None` if the node is damaged.
+    pub fn read(self, segment: &File) -> io::Result<Option<Node>> {
+        let mut bytes = vec![0; self.size as usize];
+        segment.read_exact_at(&mut bytes, self.offset.into())?;
+        Ok(self.decode(bytes))
+    }
+
+    fn decode(self, bytes: Vec<u8>) -> Option<Node> {
+        Node::decode(bytes.into()).ok().filter(|node| Tag::of(&node.hash()) == self.tag)
+    }
+}
+
+impl Table {
+    /// Of a segment that nobody writes to. If it has none, one is made of the nodes that are intact.
+    pub fn of(segment: &Path, device: Device) -> io::Result<Self> {
+        let stored = fs::read(table_path(segment)).unwrap_or_default();
+        let checked = stored.split_first_chunk().filter(|(sum, rest)| Hash::of_bytes(rest).0 == **sum);
+        if let Some(table) = checked.and_then(|(_, rest)| borsh::from_slice(rest).ok()) {
+            return Ok(table);
+        }
+        let (file, mut bytes) = (File::open(segment)?, Vec::new());
+        // A killed process may have left it in the page cache only.
+        device.sync(&file)?;
+        match file.take(u32::MAX.into()).read_to_end(&mut bytes) {
+            Err(error) if !device::is_damage(&error) => return Err(error),
+            _ => {}
+        }
+        let table = Self::scan(&bytes);
+        table.store(segment);
+        Ok(table)
+    }
+
+    fn scan(segment: &[u8]) -> Self {
+        let (mut table, mut rest) = (Self { length: segment.len() as u32, ..Self::default() }, segment);
+        while let Ok((size @ 1.., tag)) = <(u32, Tag)>::deserialize(&mut rest)
+            && let Some((bytes, after)) = rest.split_at_checked(size as usize)
+        {
+            let label = Label { tag, offset: (segment.len() - rest.len()) as u32, size };
+            if let Some(node) = label.decode(bytes.to_vec()) {
+                table.add(label, &node);
+            }
+            rest = after;
+        }
+        table
+    }
+
+    fn add(&mut self, label: Label, node: &Node) {
+        self.newest = self.newest.max(node.serial());
+        self.labels.push(label);
+    }
+
+    fn store(&self, segment: &Path) {
+        let bytes = encode(self);
+        if let Err(error) = fs::write(table_path(segment), [&Hash::of_bytes(&bytes).0[..], &bytes].concat()) {
+            tracing::warn!("cannot write the table of {}: {error}", segment.display());
+        }
+    }
+}
+
+impl Writer {
+    pub fn create(folder: &Path, number: u32, device: Device) -> io::Result<Self> {
+        let path = device::numbered(folder, number.into());
+        remove_table(&path)?;
+        let file = File::create_new(&path)?;
+        device.sync_folder(folder)?;
+        Ok(Self { number, table: Table::default(), path, file, is_synced: true })
+    }
+
+    /// The nodes can be read at once.
+    pub fn append(&mut self, nodes: &[&Node]) -> io::Result<&[Label]> {
+        let before = self.table.labels.len();
+        let mut frames = Vec::with_capacity(nodes.iter().map(|node| FRAME_BYTES + node.bytes().len()).sum());
+        for node in nodes {
+            let (tag, size) = (Tag::of(&node.hash()), node.bytes().len() as u32);
+            (size, tag).serialize(&mut frames)?;
+            self.table.add(Label { tag, offset: self.table.length + frames.len() as u32, size }, node);
+            frames.extend_from_slice(node.bytes());
+        }
+        self.table.length += frames.len() as u32;
+        self.is_synced = false;
+        self.file.write_all(&frames)?;
+        Ok(&self.table.labels[before..])
+    }
+
+    pub fn sync(&mut self, device: Device) -> io::Result<()> {
+        if !self.is_synced {
+            device.sync(&self.file)?;
+            self.is_synced = true;
+        }
+        Ok(())
+    }
+
+    pub fn close(&mut self, device: Device) -> io::Result<()> {
+        self.sync(device).map(|()| self.table.store(&self.path))
+    }
+}
+
+pub fn remove(segment: &Path) -> io::Result<()> {
+    remove_table(segment).and_then(|()| fs::remove_file(segment))
+}
+
+fn remove_table(segment: &Path) -> io::Result<()> {
+    match fs::remove_file(table_path(segment)) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+        removed => removed,
+    }
+}
+
+fn table_path(segment: &Path) -> PathBuf {
+    segment.with_extension("table")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// If this fails, raise the data folder's format with the bytes.
+    #[test]
+    fn the_bytes_of_a_segment_and_of_its_table() {
+        let (folder, bytes) = (tempfile::tempdir().unwrap(), [0, 5, 0, 0, 0, 0, 0, 0, 0, 0]);
+        let node = Node::decode(bytes.to_vec().into()).unwrap();
+        let mut writer = Writer::create(folder.path(), 1, Device::default()).unwrap();
+        writer.append(&[&node]).unwrap();
+        writer.close(Device::default()).unwrap();
+        let [segment, table] =
+            ["0000000001", "0000000001.table"].map(|name| fs::read(folder.path().join(name)).unwrap());
+        let tag = Tag::of(&node.hash());
+        assert_eq!(segment, encode(&(10u32, tag, bytes)));
+        assert_eq!(table[32..], encode(&(22u32, 5u64, 1u32, tag, 12u32, 10u32)));
+        assert_eq!(table[32..], encode(&Table::scan(&segment)));
+    }
+}

@@ -1,0 +1,112 @@
+//! The Merkle map on disk, and how its space comes back.
+
+use std::fs;
+use std::time::Duration;
+
+use keel_machine::{Disk, Part, Write};
+use keel_proof::map::each_hash;
+use keel_proof::state::State;
+use keel_proof::{Hash, Role};
+
+use crate::fixture::{RING, Running, Server, saved};
+use crate::{bytes_in, files_in, scribble};
+
+const FILES: u64 = 4000;
+
+/// `None` unless every node is there.
+fn size_of_state(running: &Running, root: Hash) -> Option<u64> {
+    let (nodes, mut hashes) = (running.store.nodes(RING), Vec::new());
+    each_hash(&*nodes, root, |hash| hashes.push(*hash)).ok()?;
+    hashes.iter().map(|hash| Some(nodes.node(hash).ok()?.bytes().len() as u64)).sum()
+}
+
+/// With next to no cache, so that every read goes to the disk.
+fn server_with(grace: Duration) -> Server {
+    let mut server = Server::new(Role::Secondary);
+    (server.config.node_grace, server.config.memory_bytes) = (grace, 16 << 10);
+    server
+}
+
+/// Checkpoints a state for each height, in which a scattered tenth of the files is new. Gives the roots.
+fn churn(server: &Server, running: &Running, heights: std::ops::Range<u64>) -> Vec<Hash> {
+    let first = || saved(&State::empty(running.store.nodes(RING)), 0..FILES);
+    let mut state = running.recovered.snapshots.first().map_or_else(first, |it| it.state.clone());
+    let checkpoint = |height: u64| {
+        state = saved(&state, (0..FILES / 10).map(|nth| (height * 997 + nth * nth) % FILES));
+        running.checkpoint(server.certify(height, &state));
+        state.root()
+    };
+    heights.map(checkpoint).collect()
+}
+
+#[test]
+fn old_nodes_go_after_their_grace_and_live_ones_never() {
+    for (grace, collected) in [(Duration::ZERO, true), (Duration::from_secs(3600), false)] {
+        let server = server_with(grace);
+        let roots = churn(&server, &server.start(), 0..50);
+        let running = server.start();
+        assert_eq!(size_of_state(&running, roots[5]).is_none(), collected);
+        assert!(roots[47..].iter().all(|root| size_of_state(&running, *root).is_some()));
+        let live = size_of_state(&running, roots[49]).unwrap();
+        assert_eq!(bytes_in(&server.path("nodes")) < 4 * live, collected);
+    }
+}
+
+#[test]
+fn restarts_in_the_middle_of_a_collection_lose_nothing_and_leak_nothing() {
+    let (server, mut root) = (server_with(Duration::ZERO), Hash::default());
+    for height in 0..40 {
+        let running = server.start();
+        root = churn(&server, &running, height..height + 1)[0];
+        assert!(size_of_state(&running, root).is_some());
+    }
+    let running = server.start();
+    (40..44)
+        .for_each(|height| running.checkpoint(server.certify(height, &running.recovered.snapshots[0].state)));
+    drop(running);
+    assert!(bytes_in(&server.path("nodes")) < 3 * size_of_state(&server.start(), root).unwrap());
+}
+
+#[test]
+fn a_copy_under_way_is_spared_and_what_its_middle_rounds_fetched_goes_in_the_end() {
+    let server = server_with(Duration::ZERO);
+    let running = server.start();
+    let ours = saved(&State::empty(running.store.nodes(RING)), 0..10);
+    running.checkpoint(server.certify(1, &ours));
+    let (mut theirs, mut roots) = (ours.clone(), Vec::new());
+    for _round in 0..6 {
+        theirs = saved(&theirs, 0..FILES);
+        let nodes = theirs.map().unflushed().iter().map(|node| (node.hash(), node.bytes().clone())).collect();
+        running.store.write(Part::Tree, Write::Nodes(RING, nodes));
+        running.checkpoint(server.certify(1, &ours));
+        roots.push(theirs.root());
+    }
+    assert!(roots.iter().all(|root| size_of_state(&running, *root).is_some()));
+    let copied = State::stored(theirs.root(), running.store.nodes(RING));
+    (2..8).for_each(|height| running.checkpoint(server.certify(height, &copied)));
+    assert!(size_of_state(&running, roots[1]).is_none() && size_of_state(&running, roots[5]).is_some());
+}
+
+#[test]
+fn a_lost_table_costs_nothing_and_a_damaged_node_only_itself() {
+    let server = server_with(Duration::ZERO);
+    let root = churn(&server, &server.start(), 0..1)[0];
+    let nodes = {
+        let (source, mut nodes) = (server.start().store.nodes(RING), Vec::new());
+        each_hash(&*source, root, |hash| nodes.push((*hash, source.node(hash).unwrap().bytes().clone())))
+            .unwrap();
+        nodes
+    };
+    let mut files = files_in(&server.path("nodes"));
+    files.sort();
+    scribble(&files[0], 100);
+    fs::remove_file(files[0].with_extension("table")).unwrap();
+    let running = server.start();
+    let lost = |(hash, _): &&(Hash, _)| running.store.nodes(RING).node(hash).is_err();
+    assert_eq!(nodes.iter().filter(lost).count(), 1);
+    let before = bytes_in(&server.path("nodes"));
+    running.store.write(Part::Tree, Write::Nodes(RING, nodes));
+    drop(running);
+    assert!(size_of_state(&server.start(), root).is_some());
+    assert!(bytes_in(&server.path("nodes")) < before + 4096, "only that node is written again");
+}
