@@ -12,7 +12,7 @@ pub struct Config {
     pub cache_bytes: u64,
     /// For caches and write buffers: half for Merkle nodes, a quarter each for content and the index.
     pub memory_bytes: u64,
-    /// How long a state can still be read after a checkpoint has replaced it.
+    /// How long a state can still be read after a checkpoint has replaced it, while that takes little space.
     pub node_grace: Duration,
     /// Makes every sync take this much longer, to try out a slower disk.
     pub sync_delay: Duration,

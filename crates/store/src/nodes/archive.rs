@@ -123,6 +123,10 @@ impl Archive {
             .sum()
     }
 
+    pub fn retired_bytes(&self) -> u64 {
+        self.segments.lock().values().filter(|segment| segment.is_retired).map(|it| it.length).sum()
+    }
+
     /// Each closed segment, and how many of its bytes have one of these tags.
     pub fn weigh(&self, tags: &[Tag]) -> Vec<(u32, Segment, u64)> {
         let mut weights = BTreeMap::<u32, u64>::new();

@@ -1,6 +1,6 @@
 //! Giving back the space of the nodes that a ring's state no longer has.
 //!
-//! Each time an archive has grown by half, the checkpoint's branches are walked, which names every live node. The
+//! Each time an archive has grown by a quarter, the checkpoint's branches are walked, which names every live node. The
 //! segments with few of those are retired: what is live is appended again, and after a grace they are deleted.
 //! Nothing is recorded for this, so a crash loses nothing, and no node can be overlooked for ever.
 //!
@@ -18,11 +18,13 @@ use keel_proof::map::{self, MissingNode, Node, NodeSource};
 use super::archive::{Archive, LEAST_SEGMENT_BYTES, Segment};
 use super::segment::Tag;
 
-/// A segment is retired when less than one part in this many is live. So two bytes freed cost at most one written.
-const LIVE_ONE_IN: u64 = 3;
+/// A segment is retired when less than this much of it is live. So three bytes freed cost at most two written.
+const LIVE_PERCENT: u64 = 40;
 
-/// A retired segment outlives this many later checkpoints of its ring, as well as the configured time.
+/// A retired segment outlives this many later checkpoints of its ring. It also outlives the configured time,
+/// unless those retired come to more than a quarter of the archive, and more than this.
 const GRACE_CHECKPOINTS: u64 = 2;
+const GRACE_BYTES: u64 = 128 << 20;
 
 /// A state may also shrink, so a round begins after this many checkpoints even if the archive has not grown.
 const ROUND_CHECKPOINTS: u64 = 360;
@@ -71,7 +73,8 @@ impl Collector {
             self.live = Vec::new();
         }
         let is_spent = |(_, since, checkpoint): &mut (_, Instant, u64)| {
-            since.elapsed() >= grace && *checkpoint + GRACE_CHECKPOINTS <= self.checkpoints
+            let is_crowded = archive.retired_bytes() > (archive.bytes() / 4).max(GRACE_BYTES);
+            (since.elapsed() >= grace || is_crowded) && *checkpoint + GRACE_CHECKPOINTS <= self.checkpoints
         };
         while let Some((number, ..)) = self.retired.pop_front_if(is_spent) {
             archive.delete(number)?;
@@ -80,7 +83,7 @@ impl Collector {
     }
 
     fn is_due(&self, archive: &Archive, root: Hash) -> bool {
-        let has_grown = archive.bytes() > self.settled_bytes / 2 * 3 + LEAST_SEGMENT_BYTES;
+        let has_grown = archive.bytes() > self.settled_bytes / 4 * 5 + LEAST_SEGMENT_BYTES;
         let (last_root, began) = self.round;
         self.victims.is_empty()
             && root != last_root
@@ -96,7 +99,7 @@ impl Collector {
         segments.retain(|(_, segment, _)| !segment.is_retired && segment.newest <= serial);
         // Every start leaves a short segment, and those are merged in passing.
         let is_sparse =
-            |segment: &Segment, live| live * LIVE_ONE_IN < segment.length.max(LEAST_SEGMENT_BYTES);
+            |segment: &Segment, live| live * 100 < LIVE_PERCENT * segment.length.max(LEAST_SEGMENT_BYTES);
         let stays = |(_, segment, live): &(u32, Segment, u64)| {
             if is_sparse(segment, *live) { *live } else { segment.length }
         };
