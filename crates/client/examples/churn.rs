@@ -8,7 +8,7 @@ use keel_client::{Error, Pick, Profile, Recency, User, WHOLE};
 use keel_proof::{Condition, Hash, Key, Settings};
 
 const KEEP_SECONDS: u64 = 10;
-const AT_ONCE: usize = 64;
+const AT_ONCE: usize = 1024;
 
 fn content(file: u64, save: u64, kib: u64) -> Vec<u8> {
     Hash::of("churn", &(file, save)).0.repeat(32 * kib as usize)

@@ -27,6 +27,11 @@ use crate::yard::Yard;
 
 const STEPS: usize = 256;
 
+/// A pass earns this many more steps for each update that its ring certifies meanwhile. It takes three steps for each
+/// version, so however busy the ring, the pass ends before a fifth of the versions have been replaced.
+const STEPS_PER_UPDATE: usize = 16;
+const MOST_EARNED: usize = 256 * STEPS;
+
 const SOON: Duration = Duration::from_secs(1);
 const AFTER_FAILURE: Duration = Duration::from_secs(30);
 
@@ -57,6 +62,8 @@ struct Pass {
     /// Whether a neighbour may have versions that were not met.
     in_doubt: bool,
     released: u64,
+    /// The steps that need not wait for a tick.
+    earned: usize,
     /// In the first of the walks. `None` once all its versions have been met.
     bookmark: Option<Bookmark>,
     gatherings: VecDeque<Gathering>,
@@ -86,6 +93,7 @@ impl Census {
         };
         for request in blocks.iter().flat_map(|block| &block.batch.entries).map(|entry| &entry.signed.request)
         {
+            pass.earned = (pass.earned + STEPS_PER_UPDATE).min(MOST_EARNED);
             if let Some(content) = request.inline_content() {
                 pass.needed.insert(&ChunkId { project: request.key.project, hash: content.root });
             }
@@ -165,6 +173,7 @@ impl Census {
         self.next_tick = now + self.periods.tick;
         let Some(mut pass) = self.pass.take().or_else(|| self.begin(yard)) else { return };
         let Some(snapshot) = yard.seats.get(pass.ring).cloned() else { return };
+        pass.earned = pass.earned.saturating_sub(STEPS);
         let was_counting = pass.is_counting();
         pass.walk(now, yard, out);
         if was_counting && !pass.is_counting() {
@@ -190,7 +199,8 @@ impl Census {
     }
 
     pub fn deadline(&self) -> Option<Instant> {
-        match self.pass {
+        match &self.pass {
+            Some(pass) if pass.earned >= STEPS => Some(Instant::default()),
             Some(_) => Some(self.next_tick),
             None => self.due.values().min().map(|due| self.next_tick.max(*due)),
         }
@@ -227,6 +237,7 @@ impl Census {
             walks,
             in_doubt: false,
             released: yard.seats.get(ring)?.state.released_bytes().unwrap_or_default(),
+            earned: 0,
             bookmark: Some(Bookmark::default()),
             gatherings: VecDeque::new(),
             needed: Needed { salt: self.salt, pages: BTreeMap::new() },

@@ -109,7 +109,7 @@ impl Gathering {
     ) -> Result<bool, Failure> {
         let found = match lease {
             Some(lease) => yard.shelf.lease(self.id(hash), lease, out),
-            None => yard.shelf.kept(&self.id(hash)).map(|kept| kept.size),
+            None => yard.shelf.size(&self.id(hash)),
         };
         // Otherwise a reader would blame honest servers for slices that cannot verify.
         if found.zip(size).is_some_and(|(found, size)| found != size) {

@@ -61,7 +61,7 @@ pub struct Periods {
     pub rest: Duration,
     /// By the ring's time: how long a block's content outlasts its checkpoint, for members that catch up.
     pub grace: Duration,
-    /// Between two steps of a census. The default comes to about 5,000 versions or chunks a second.
+    /// Between two steps of a census of an idle ring. The default comes to 8,000 versions a second.
     pub tick: Duration,
     /// The default goes through 40 TB of large files in a month.
     pub scrub_bytes_per_second: NonZero<u64>,
@@ -77,7 +77,7 @@ impl Default for Periods {
             lease: Duration::from_secs(48 * 3600),
             rest: Duration::from_secs(3600),
             grace: Duration::from_secs(20),
-            tick: Duration::from_millis(50),
+            tick: Duration::from_millis(10),
             scrub_bytes_per_second: NonZero::new(16 << 20).expect("it is not zero"),
             challenge: Duration::from_secs(1),
             spread: Duration::from_secs(600),

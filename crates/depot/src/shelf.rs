@@ -39,6 +39,10 @@ impl Shelf {
         }
     }
 
+    pub fn size(&self, id: &ChunkId) -> Option<u64> {
+        self.recent.get(id).map(|(bytes, _)| bytes.len() as u64).or_else(|| self.disk.size(id))
+    }
+
     pub fn read(&self, id: &ChunkId) -> Option<Blob> {
         self.recent.get(id).map(|(bytes, _)| bytes.clone()).or_else(|| self.disk.chunk(id))
     }

@@ -117,8 +117,12 @@ pub trait Disk: Send + Sync {
     /// `None` unless the chunk is kept for good, rather than cached. It is not read.
     fn kept(&self, id: &ChunkId) -> Option<Kept>;
 
+    fn size(&self, id: &ChunkId) -> Option<u64> {
+        self.kept(id).map(|kept| kept.size)
+    }
+
     fn keeps(&self, id: &ChunkId) -> bool {
-        self.kept(id).is_some()
+        self.size(id).is_some()
     }
 
     /// The next kept chunks, in order. The most recently written may be left out.

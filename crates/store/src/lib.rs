@@ -251,8 +251,8 @@ impl Disk for Store {
         self.shared.kept.describe(id)
     }
 
-    fn keeps(&self, id: &ChunkId) -> bool {
-        self.shared.kept.size(id).is_some()
+    fn size(&self, id: &ChunkId) -> Option<u64> {
+        self.shared.kept.size(id)
     }
 
     fn kept_after(&self, after: Option<ChunkId>, limit: usize) -> Vec<(ChunkId, keel_machine::Kept)> {

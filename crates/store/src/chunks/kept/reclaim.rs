@@ -20,15 +20,17 @@ use crate::chunks::pack::{Labels, Place, Writer};
 use crate::device;
 use crate::index::{Batch, Table};
 
-/// A pack is rewritten once one part in this many is waste. So each byte freed costs three bytes written.
-const WASTE_ONE_IN: u64 = 4;
+/// A pack is rewritten once one part in this many is waste. So each byte freed costs two bytes written.
+const WASTE_ONE_IN: u64 = 3;
 
 /// What a hole leaves behind at its two ends, on average.
 const EDGE_BYTES: u64 = 4096;
 
-/// A step looks at this much of a pack, and is followed by a pause: 20 MiB a second at most.
-const STEP_BYTES: u64 = 1 << 20;
-const PAUSE: Duration = Duration::from_millis(50);
+/// A step copies this much of a pack, or looks at this much, and is followed by a pause. A compactor that falls
+/// behind meets emptier packs, and so frees more for the same effort.
+const COPIED_BYTES: u64 = 512 << 10;
+const SCANNED_BYTES: u64 = 4 << 20;
+const PAUSE: Duration = Duration::from_millis(8);
 const IDLE: Duration = Duration::from_secs(3);
 
 /// What has been discarded from one pack.
@@ -204,12 +206,14 @@ type Live = (ChunkId, Place, keel_proof::Blob);
 
 /// The chunks in the next stretch of a pack that the index places there, and whether the pack ends with it.
 fn next_live(kept: &Kept, labels: &mut Labels) -> io::Result<(Vec<Live>, bool)> {
-    let (mut live, mut bytes) = (Vec::new(), 0);
-    while bytes < STEP_BYTES {
+    let (mut live, mut copied, mut scanned) = (Vec::new(), 0, 0);
+    while copied < COPIED_BYTES && scanned < SCANNED_BYTES {
         let Some((id, place)) = labels.next()? else { return Ok((live, true)) };
-        bytes += place.end() - u64::from(place.offset);
+        let bytes = place.end() - u64::from(place.offset);
+        scanned += bytes;
         let is_here = || Ok::<_, io::Error>(kept.index.try_get(Table::Chunks, &key(&id))? == Some(place));
         if is_here()? {
+            copied += bytes;
             match kept.read_at(&id, place) {
                 Some(content) => live.push((id, place, content)),
                 // A damaged chunk has been forgotten by now. Any other failure may pass.
