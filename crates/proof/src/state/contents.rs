@@ -6,7 +6,7 @@ use super::State;
 use super::schema::versions_of;
 use crate::content::Content;
 use crate::map::{MissingNode, Node};
-use crate::{KeyRange, ProjectId, Version};
+use crate::{KeyRange, ProjectId, Time, Version};
 
 /// Where a walk over a state's versions goes on. It may go on in a later state, but then misses what was
 /// put behind it. The default is the start.
@@ -18,10 +18,11 @@ pub struct Bookmark {
 
 type Contents = Vec<(ProjectId, Content)>;
 
-/// The content of the versions in one node.
-pub fn contents_of(node: &Node) -> Contents {
+/// The content of the versions in one node, of those saved at or after `since`.
+pub fn contents_of(node: &Node, since: Time) -> Contents {
     let Some(project) = versions_of(node.section()) else { return Vec::new() };
-    let content = |index| borsh::from_slice::<Version>(node.value(index)).ok()?.content;
+    let content =
+        |index| borsh::from_slice::<Version>(node.value(index)).ok().filter(|it| it.time >= since)?.content;
     (0..node.len()).filter_map(content).map(|content| (project, content)).collect()
 }
 

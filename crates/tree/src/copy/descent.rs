@@ -12,7 +12,7 @@ use std::time::Duration;
 use keel_machine::{Action, Instant, Write};
 use keel_proof::map::Node;
 use keel_proof::state::contents_of;
-use keel_proof::{Blob, Hash, Invalid, ServerId};
+use keel_proof::{Blob, Hash, Invalid, ServerId, Time};
 use keel_wire::tree::ToHolder;
 
 use super::refill::Refill;
@@ -20,14 +20,23 @@ use crate::turn::Turn;
 
 /// The most that one message may ask for.
 pub const NODES_A_FETCH: usize = 256;
-const WINDOW: usize = 8 * NODES_A_FETCH;
+pub const WINDOW: usize = 32 * NODES_A_FETCH;
 /// What a source is allowed for each message, beyond its round trip.
 const PATIENCE: Duration = Duration::from_secs(2);
+
+/// A state that we hold whole, content included. Whatever is older in a later state was in this one too.
+#[derive(Clone, Copy)]
+pub struct Base {
+    /// Of its root.
+    pub serial: u64,
+    /// The content of earlier versions is durable once the copy is.
+    pub time: Time,
+}
 
 pub struct Descent {
     pub source: ServerId,
     root: Hash,
-    base: Option<u64>,
+    pub base: Option<Base>,
     /// Each node with its parent. The next one is last.
     wanted: Vec<(Hash, Option<Hash>)>,
     asked: BTreeMap<Hash, Option<Hash>>,
@@ -48,7 +57,7 @@ struct Open {
 }
 
 impl Descent {
-    pub fn new(source: ServerId, root: Hash, base: Option<u64>) -> Self {
+    pub fn new(source: ServerId, root: Hash, base: Option<Base>) -> Self {
         let (asked, fetches, open, unwritten) = Default::default();
         Self {
             source,
@@ -133,10 +142,14 @@ impl Descent {
         if parent.is_none() {
             self.root_serial = Some(node.serial());
         }
-        if !stored || Some(node.serial()) > self.base {
+        // ⚠ It was in our memory only, so its content may not be durable either.
+        if let Some(base) = self.base.as_mut().filter(|base| !stored && node.serial() <= base.serial) {
+            *base = Base { serial: node.serial().saturating_sub(1), time: Time(0) };
+        }
+        if !stored || self.base.is_none_or(|base| node.serial() > base.serial) {
             self.wanted.extend(node.children().map(|child| (child, Some(hash))));
             if let Some(refill) = refill {
-                refill.add(contents_of(node));
+                refill.add(contents_of(node, self.base.map_or(Time(0), |base| base.time)));
             }
         }
         let bytes = (!stored).then(|| node.bytes().clone());

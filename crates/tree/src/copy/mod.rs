@@ -4,24 +4,28 @@
 //! A round asks the sources to pin their newest state, picks one, and fetches the nodes that we lack. A long
 //! round is followed by another, which fetches only what changed meanwhile, so that what we end with is recent
 //! enough to go on from by blocks. A source that is slow or lies is dropped, and what it gave is kept.
+//!
+//! A member then goes through those nodes again, on its own disk, for their content. That may take hours, and
+//! a source keeps an old state's nodes for minutes only.
 
 mod descent;
 mod refill;
 mod supply;
+mod window;
 
 use std::time::Duration;
 
 use keel_machine::{Action, Instant, Pinned, Snapshot, Ticket, Write};
 use keel_proof::content::ChunkId;
 use keel_proof::state::State;
-use keel_proof::{Blob, Epoch, Hash, Head, Height, Invalid, Lineage, ServerId, Succession};
+use keel_proof::{Blob, Epoch, Hash, Head, Height, Invalid, Lineage, ServerId, Succession, Time};
 use keel_wire::admin::Copying;
 use keel_wire::tree::{Tip, ToHolder};
 
 use crate::chain::{epoch_after, progress, skips_epochs, verify_tip};
 use crate::follow::Offence;
 use crate::turn::Turn;
-use descent::Descent;
+use descent::{Base, Descent};
 use refill::Refill;
 
 pub use supply::Supply;
@@ -39,10 +43,11 @@ pub struct Transfer {
     lineage: Lineage,
     /// No earlier state is taken.
     floor: (Epoch, Height),
-    /// The root's serial in a state whose stored nodes each vouch for all below them, content included.
-    base: Option<u64>,
+    base: Option<Base>,
     /// A member's content.
     refill: Option<Refill>,
+    /// Whether this round has its nodes, and is now after their content.
+    is_refilling: bool,
     rounds: u32,
     began: Instant,
     round_began: Instant,
@@ -65,12 +70,23 @@ impl Transfer {
         held: Option<&Snapshot>,
         damaged: bool,
     ) -> Self {
-        let base = held.filter(|_| !damaged).and_then(|held| root_serial(&held.state));
+        let base = held.filter(|_| !damaged).and_then(|held| base_of(&held.state));
         let floor = held.map(|held| progress(&held.certificate.head)).unwrap_or_default();
         let stage = ask_for_offers(turn, &sources, &lineage);
         turn.rare("copied a state");
         let began = turn.now.instant;
-        Self { sources, lineage, floor, base, refill: None, rounds: 0, began, round_began: began, stage }
+        Self {
+            sources,
+            lineage,
+            floor,
+            base,
+            refill: None,
+            is_refilling: false,
+            rounds: 0,
+            began,
+            round_began: began,
+            stage,
+        }
     }
 
     pub fn progress(&self, now: Instant) -> Copying {
@@ -96,7 +112,7 @@ impl Transfer {
     }
 
     fn begin_round(&mut self, turn: &mut Turn) {
-        self.round_began = turn.now.instant;
+        (self.round_began, self.is_refilling) = (turn.now.instant, false);
         self.stage = ask_for_offers(turn, &self.sources, &self.lineage);
     }
 
@@ -153,8 +169,11 @@ impl Transfer {
             return;
         }
         if nodes.is_empty() {
-            self.drop_source(turn, from, Offence::Slow);
-        } else if let Err(why) = descent.receive(nodes, self.refill.as_mut()) {
+            return self.drop_source(turn, from, Offence::Slow);
+        }
+        let received = descent.receive(nodes, self.refill.as_mut().filter(|_| self.is_refilling));
+        self.base = descent.base;
+        if let Err(why) = received {
             self.catch(turn, from, why);
         }
     }
@@ -168,7 +187,9 @@ impl Transfer {
     pub fn deadline(&self) -> Option<Instant> {
         let stage = match &self.stage {
             Stage::Choosing { .. } => Some(self.round_began + OFFERS),
-            Stage::Fetching(_, descent) => descent.deadline(self.refill.as_ref()),
+            Stage::Fetching(_, descent) => {
+                descent.deadline(self.refill.as_ref().filter(|_| self.is_refilling))
+            }
             Stage::Storing(..) | Stage::Failed(_) => None,
         };
         stage.into_iter().chain(self.refill.as_ref().and_then(Refill::deadline)).min()
@@ -177,7 +198,7 @@ impl Transfer {
     pub fn poll(&mut self, turn: &mut Turn) {
         self.choose(turn);
         if let Stage::Fetching(_, descent) = &mut self.stage {
-            descent.poll(turn, self.refill.as_mut());
+            descent.poll(turn, self.refill.as_mut().filter(|_| self.is_refilling));
             if descent.is_late(turn) {
                 let source = descent.source;
                 self.drop_source(turn, source, Offence::Slow);
@@ -219,12 +240,16 @@ impl Transfer {
     }
 
     fn end_round(&mut self, turn: &mut Turn) {
-        let Stage::Fetching(snapshot, descent) = &self.stage else { return };
-        let Some(serial) = descent.finished().filter(|_| self.refill.as_ref().is_none_or(Refill::is_done))
-        else {
-            return;
-        };
-        (self.base, self.rounds) = (Some(serial), self.rounds + 1);
+        let Stage::Fetching(snapshot, descent) = &mut self.stage else { return };
+        let (Some(serial), head) = (descent.finished(), &snapshot.certificate.head) else { return };
+        match &self.refill {
+            Some(_) if !self.is_refilling => {
+                (*descent, self.is_refilling) = (Descent::new(descent.source, head.root, self.base), true);
+                return;
+            }
+            Some(refill) if !refill.is_done() => return,
+            _ => (self.base, self.rounds) = (Some(Base { serial, time: head.time }), self.rounds + 1),
+        }
         if self.rounds < ROUNDS && turn.passed(self.round_began + LONG_ROUND) {
             self.begin_round(turn);
         } else {
@@ -244,6 +269,6 @@ fn leads_to_recovery(lineage: &Lineage, head: &Head) -> bool {
     lineage.committee().recovered_from.is_some() && cuts.all(|cut| head.height <= cut.height)
 }
 
-fn root_serial(state: &State) -> Option<u64> {
-    state.map().pin().node(&state.root()).ok().map(|root| root.serial())
+fn base_of(state: &State) -> Option<Base> {
+    state.map().pin().node(&state.root()).ok().map(|root| Base { serial: root.serial(), time: Time(0) })
 }

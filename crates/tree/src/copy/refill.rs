@@ -1,18 +1,17 @@
 //! Fetches the content that a copied state refers to, from any of the other members, to keep for good.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use keel_machine::{Action, Event, Instant, Part, Write};
 use keel_proof::content::{ChunkId, Content, Need, Walk};
 use keel_proof::{Blob, Committee, KeyRange, ProjectId, ServerId};
 use keel_wire::tree::Purpose;
 
+use super::window::Window;
 use crate::pulls::{Failure, Pulls};
 use crate::turn::Turn;
 
-/// In flight at once.
-const WINDOW_BYTES: u64 = 4 << 20;
-const WINDOW_CHUNKS: usize = 1024;
 /// Beyond this the descent waits for us.
 const QUEUE: usize = 8192;
 /// How much of our own disk one poll reads, and what a lookup counts as.
@@ -24,19 +23,25 @@ const INDEX_BYTES: u64 = 16 << 10;
 pub struct Refill {
     queue: VecDeque<(ProjectId, Walk)>,
     pulls: Pulls<Wanted>,
-    bytes_in_flight: u64,
+    window: Window,
     bytes_kept: u64,
 }
 
 struct Wanted {
     bytes: u64,
+    asked: Instant,
     /// For an index: the walk that it holds up.
     parked: Option<Box<Walk>>,
 }
 
 impl Refill {
     pub fn new() -> Self {
-        Self { queue: VecDeque::new(), pulls: Pulls::new(Purpose::Copy), bytes_in_flight: 0, bytes_kept: 0 }
+        Self {
+            queue: VecDeque::new(),
+            pulls: Pulls::new(Purpose::Copy),
+            window: Window::new(),
+            bytes_kept: 0,
+        }
     }
 
     pub fn bytes_kept(&self) -> u64 {
@@ -58,7 +63,7 @@ impl Refill {
     }
 
     fn can_go_on(&self) -> bool {
-        !self.queue.is_empty() && self.bytes_in_flight < WINDOW_BYTES && self.pulls.waiting() < WINDOW_CHUNKS
+        !self.queue.is_empty() && self.window.has_room()
     }
 
     pub fn deadline(&self) -> Option<Instant> {
@@ -67,7 +72,10 @@ impl Refill {
 
     pub fn receive(&mut self, turn: &mut Turn, from: ServerId, chunk: ChunkId, bytes: Option<Blob>) {
         let Some((bytes, waiters)) = self.pulls.receive(turn, from, chunk, bytes) else { return };
-        self.bytes_in_flight -= waiters.iter().map(|wanted| wanted.bytes).sum::<u64>();
+        for wanted in &waiters {
+            let took = turn.now.instant.since(wanted.asked);
+            self.window.settle(wanted.bytes, took.saturating_sub(turn.place.round_trip(from)));
+        }
         self.keep(turn, chunk, bytes, waiters);
     }
 
@@ -99,15 +107,15 @@ impl Refill {
         let Some((project, mut walk)) = self.queue.pop_front().filter(|(of, _)| range.meets(*of)) else {
             return 0;
         };
-        let (hash, wanted) = match walk.need() {
+        let (hash, bytes, parked) = match walk.need() {
             None => return 0,
-            Some(Need::Index(hash)) => (hash, Wanted { bytes: INDEX_BYTES, parked: Some(Box::new(walk)) }),
+            Some(Need::Index(hash)) => (hash, INDEX_BYTES, Some(Box::new(walk))),
             Some(Need::Data(piece)) => {
                 self.queue.push_front((project, walk));
-                (piece.hash, Wanted { bytes: piece.size, parked: None })
+                (piece.hash, piece.size, None)
             }
         };
-        let chunk = ChunkId { project, hash };
+        let (chunk, wanted) = (ChunkId { project, hash }, Wanted { bytes, asked: turn.now.instant, parked });
         let Some(bytes) = turn.place.context.disk.chunk(&chunk) else {
             self.want(turn, chunk, wanted);
             return LOOKUP_BYTES;
@@ -119,7 +127,7 @@ impl Refill {
     }
 
     fn want(&mut self, turn: &Turn, chunk: ChunkId, wanted: Wanted) {
-        self.bytes_in_flight += wanted.bytes;
+        self.window.ask(wanted.bytes);
         self.pulls.want(turn.now.instant, chunk, wanted);
     }
 
@@ -131,7 +139,7 @@ impl Refill {
             turn.out.push(Action::Tell(Part::Depot, Event::Lacking(turn.ring, chunk)));
         }
         for wanted in waiters {
-            self.bytes_in_flight -= wanted.bytes;
+            self.window.settle(wanted.bytes, Duration::MAX);
             if !denied {
                 self.want(turn, chunk, wanted);
             }

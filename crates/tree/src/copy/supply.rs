@@ -9,18 +9,17 @@ use keel_machine::Instant;
 use keel_proof::content::ChunkId;
 use keel_proof::map::NodeSource;
 use keel_proof::state::State;
-use keel_proof::{Epoch, Hash, ServerId};
+use keel_proof::{Epoch, Hash, Role, ServerId};
 use keel_wire::tree::{Purpose, ToHolder};
 
-use super::descent::NODES_A_FETCH;
+use super::descent::{self, NODES_A_FETCH};
+use super::window::MOST_CHUNKS;
 use crate::chain::Chain;
 use crate::pulls::CHUNKS_A_FETCH;
 use crate::turn::Turn;
 
 /// Members are served beyond this, so that secondaries cannot keep one from coming back.
 const COPIERS: usize = 16;
-/// The nodes and chunks that one copier may have asked for.
-const ORDERS: usize = 4096;
 const IDLE: Duration = Duration::from_secs(10);
 /// A message grows to this, and then by one more item.
 const MESSAGE_BYTES: usize = 256 << 10;
@@ -71,7 +70,7 @@ impl Supply {
         let pins_it =
             |copier: &&mut Copier| copier.pinned.as_ref().is_some_and(|pinned| pinned.state.root() == root);
         match self.copier(turn, from).filter(pins_it) {
-            Some(copier) if copier.nodes.len() < ORDERS => {
+            Some(copier) if copier.nodes.len() < descent::WINDOW => {
                 copier.nodes.extend(hashes.iter().take(NODES_A_FETCH))
             }
             _ => turn.send(from, ToHolder::Nodes { root, nodes: Vec::new() }),
@@ -79,7 +78,7 @@ impl Supply {
     }
 
     pub fn on_fetch_chunks(&mut self, turn: &Turn, from: ServerId, chunks: &[ChunkId]) {
-        if let Some(copier) = self.copier(turn, from).filter(|copier| copier.chunks.len() < ORDERS) {
+        if let Some(copier) = self.copier(turn, from).filter(|copier| copier.chunks.len() < MOST_CHUNKS) {
             copier.chunks.extend(chunks.iter().take(CHUNKS_A_FETCH));
         }
     }
@@ -100,7 +99,8 @@ impl Supply {
         if let Some((&server, copier)) = next.filter(|_| turn.budget.is_open(turn.now.instant)) {
             self.served_last = server;
             let bytes = copier.send_nodes(turn, server) + copier.send_chunks(turn, server);
-            turn.budget.spend(turn.now.instant, bytes);
+            let to = if turn.place.is_primary(server) { Role::Primary } else { Role::Secondary };
+            turn.budget.spend(turn.now.instant, bytes, to);
         }
     }
 }

@@ -103,7 +103,7 @@ impl Feed {
     fn push(&mut self, turn: &mut Turn, chain: &Chain, sent: Option<Height>, to: Vec<ServerId>, owed: bool) {
         let (push, bytes) = chain.push_after(sent);
         if owed {
-            turn.budget.spend(turn.now.instant, bytes * to.len());
+            turn.budget.spend(turn.now.instant, bytes * to.len(), Role::Secondary);
         }
         for server in &to {
             match self.children.get_mut(server) {
