@@ -136,7 +136,8 @@ fn a_version_said_to_be_gone_before_the_limits_allow() {
         (0, Some(60), None, early),
     ] {
         let mut story = Story::new();
-        let (key, settings) = (story.sim.file("a"), Settings { keep_seconds, keep_versions, quota: None });
+        let (key, settings) =
+            (story.sim.file("a"), Settings { keep_seconds, keep_versions, ..Settings::default() });
         call(&mut story.sim, user, Ask::Administer(key.clone(), Op::Configure(settings)));
         let version = Some(VersionNumber(1));
         let read = call(&mut story.sim, 0, Ask::Read { key, version, range: 0..0, recency: PLAIN });

@@ -80,7 +80,7 @@ fn limit_history(sim: &mut Sim, dice: &mut Dice) {
     if dice.percent(20) {
         let limits = [(None, Some(0)), (None, Some(3)), (Some(2), None), (Some(30), Some(20))];
         let (keep_seconds, keep_versions) = dice.pick(&limits);
-        let settings = Settings { keep_seconds, keep_versions, quota: None };
+        let settings = Settings { keep_seconds, keep_versions, ..Settings::default() };
         sim.call(0, Ask::Administer(sim.file(""), Op::Configure(settings)));
     }
 }
