@@ -3,13 +3,17 @@
 //! A server is up to three machines, its [`Part`]s. The real server gives each a thread, the simulator
 //! runs them in turn, and an adversary wraps them. Reads of the [`Disk`] are the one thing that a
 //! machine does for itself: what is read is named by its hash, so it cannot change an answer.
+//!
+//! Whoever asks servers that may be slow, as clients and secondaries do, keeps [`Hedges`] and each one's [`Standing`].
 
 #![warn(clippy::disallowed_methods, clippy::iter_over_hash_type)]
 
 mod action;
 mod clock;
 mod event;
+mod hedges;
 mod lease;
+mod standing;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -22,8 +26,10 @@ use keel_wire::Message;
 pub use action::{Action, Pinned, Ticket, Write};
 pub use clock::{Instant, Now};
 pub use event::{Event, Notice, Snapshot};
+pub use hedges::Hedges;
 pub use keel_wire::admin::Space;
 pub use lease::{Lease, Leases};
+pub use standing::Standing;
 
 pub trait Machine: Send {
     fn handle(&mut self, now: Now, input: Input, out: &mut Vec<Action>);

@@ -1,10 +1,10 @@
 //! Fetches chunks by hash. Each is asked of one source at a time, and of the next when that one is late,
-//! lacks it or lies. A late answer still counts, so asking the next is a hedge.
+//! lacks it or lies. A late answer still counts, so asking the next is a hedge, and [`Hedges`] bounds them.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use keel_machine::Instant;
+use keel_machine::{Hedges, Instant, Standing};
 use keel_proof::content::ChunkId;
 use keel_proof::{Blob, Hash, Invalid, ServerId};
 use keel_wire::tree::{Purpose, ToHolder};
@@ -25,8 +25,7 @@ const LAST_PATIENCE: Duration = Duration::from_secs(3);
 /// A copy draws on this many sources at once.
 const COPY_STRIPES: usize = 3;
 
-/// How long a source is asked last. A late one is forgiven by its next good answer.
-const LATE_TERM: Duration = Duration::from_secs(3);
+/// How long a source that lied is asked last.
 const LIAR_TERM: Duration = Duration::from_secs(60);
 
 /// `W` is whoever waits for a chunk.
@@ -34,17 +33,24 @@ pub struct Pulls<W> {
     purpose: Purpose,
     pulls: BTreeMap<ChunkId, Pull<W>>,
     timers: BTreeSet<(Instant, ChunkId)>,
-    late: BTreeMap<ServerId, Instant>,
+    hedges: Hedges,
+    standings: BTreeMap<ServerId, Standing>,
     liars: BTreeMap<ServerId, Instant>,
     waiting: usize,
 }
 
 struct Pull<W> {
     waiters: Vec<W>,
-    asked: Vec<ServerId>,
-    /// Those of them that have not answered.
-    silent: Vec<ServerId>,
+    /// In the order in which they were asked.
+    asks: Vec<Ask>,
+    wake: Instant,
+}
+
+struct Ask {
+    source: ServerId,
+    at: Instant,
     due: Instant,
+    answered: bool,
 }
 
 /// A chunk that no source gave.
@@ -57,8 +63,8 @@ pub struct Failure<W> {
 
 impl<W> Pulls<W> {
     pub fn new(purpose: Purpose) -> Self {
-        let (late, liars) = Default::default();
-        Self { purpose, pulls: BTreeMap::new(), timers: BTreeSet::new(), late, liars, waiting: 0 }
+        let (pulls, timers, hedges, standings, liars) = Default::default();
+        Self { purpose, pulls, timers, hedges, standings, liars, waiting: 0 }
     }
 
     pub fn waiting(&self) -> usize {
@@ -73,7 +79,8 @@ impl<W> Pulls<W> {
     pub fn want(&mut self, now: Instant, chunk: ChunkId, waiter: W) {
         let pull = self.pulls.entry(chunk).or_insert_with(|| {
             self.timers.insert((now, chunk));
-            Pull { waiters: Vec::new(), asked: Vec::new(), silent: Vec::new(), due: now }
+            self.hedges.earn();
+            Pull { waiters: Vec::new(), asks: Vec::new(), wake: now }
         });
         pull.waiters.push(waiter);
         self.waiting += 1;
@@ -87,10 +94,17 @@ impl<W> Pulls<W> {
         chunk: ChunkId,
         bytes: Option<Blob>,
     ) -> Option<(Blob, Vec<W>)> {
-        self.late.remove(&from);
-        let pull = self.pulls.get_mut(&chunk).filter(|pull| pull.silent.contains(&from))?;
+        let now = turn.now.instant;
+        self.hedges.heard(now, from);
+        let asks = &mut self.pulls.get_mut(&chunk)?.asks;
+        let nth = asks.iter().position(|ask| ask.source == from && !ask.answered)?;
+        asks[nth].answered = true;
         match bytes {
             Some(bytes) if Hash::of_bytes(&bytes) == chunk.hash => {
+                for overtaken in asks[..nth].iter().filter(|ask| !ask.answered) {
+                    self.standings.entry(overtaken.source).or_default().missed(now);
+                }
+                self.standings.entry(from).or_default().answered(asks[nth].at);
                 return Some((bytes, self.end(chunk).waiters));
             }
             Some(_) => {
@@ -99,18 +113,21 @@ impl<W> Pulls<W> {
             }
             None => {}
         }
-        pull.silent.retain(|source| *source != from);
-        if pull.asked.last() == Some(&from) || pull.silent.is_empty() {
-            self.timers.remove(&(pull.due, chunk));
-            pull.due = turn.now.instant;
-            self.timers.insert((pull.due, chunk));
+        if nth + 1 == asks.len() || asks.iter().all(|ask| ask.answered) {
+            self.wake_at(now, chunk);
         }
         None
     }
 
+    fn wake_at(&mut self, wake: Instant, chunk: ChunkId) {
+        let pull = self.pulls.get_mut(&chunk).expect("only a pull that runs has a timer");
+        self.timers.remove(&(std::mem::replace(&mut pull.wake, wake), chunk));
+        self.timers.insert((wake, chunk));
+    }
+
     fn end(&mut self, chunk: ChunkId) -> Pull<W> {
         let pull = self.pulls.remove(&chunk).expect("only a pull that runs is ended");
-        self.timers.remove(&(pull.due, chunk));
+        self.timers.remove(&(pull.wake, chunk));
         self.waiting -= pull.waiters.len();
         pull
     }
@@ -123,16 +140,13 @@ impl<W> Pulls<W> {
         }
         let (sources, mut fetches) = (sources(), BTreeMap::<_, Vec<_>>::new());
         while let Some(&(_, chunk)) = self.timers.first().filter(|(due, _)| turn.passed(*due)) {
-            self.timers.pop_first();
-            let pull = &self.pulls[&chunk];
-            if let Some(last) = pull.asked.last().filter(|last| pull.silent.contains(last)) {
-                self.late.insert(*last, turn.after(LATE_TERM));
-            }
-            if let Some(source) = self.ask_next(turn, chunk, &sources) {
+            if !self.may_move_on(turn.now.instant, chunk, sources.len()) {
+                self.wake_at(turn.after(Hedges::RETRY), chunk);
+            } else if let Some(source) = self.ask_next(turn, chunk, &sources) {
                 fetches.entry(source).or_default().push(chunk);
             } else {
-                let Pull { waiters, silent, .. } = self.end(chunk);
-                failures.push(Failure { chunk, waiters, denied: silent.is_empty() });
+                let Pull { waiters, asks, .. } = self.end(chunk);
+                failures.push(Failure { chunk, waiters, denied: asks.iter().all(|ask| ask.answered) });
             }
         }
         for (source, chunks) in fetches {
@@ -143,6 +157,12 @@ impl<W> Pulls<W> {
         failures
     }
 
+    fn may_move_on(&mut self, now: Instant, chunk: ChunkId, sources: usize) -> bool {
+        let asks = &self.pulls[&chunk].asks;
+        let awaited = asks.last().filter(|ask| !ask.answered && asks.len() < sources);
+        awaited.is_none_or(|ask| self.hedges.grant(now, ask.source, ask.at, ask.due, 1))
+    }
+
     fn ask_next(&mut self, turn: &Turn, chunk: ChunkId, sources: &[ServerId]) -> Option<ServerId> {
         let (stripes, patience) = match self.purpose {
             Purpose::Read => (1, READ_PATIENCE),
@@ -151,19 +171,19 @@ impl<W> Pulls<W> {
             }
             Purpose::Copy => (COPY_STRIPES, COPY_PATIENCE),
         };
-        let pull = self.pulls.get_mut(&chunk)?;
-        let listed =
-            |list: &BTreeMap<_, _>, source| list.get(source).is_some_and(|until| !turn.passed(*until));
+        let (now, asks) = (turn.now.instant, &mut self.pulls.get_mut(&chunk)?.asks);
         let stripe = usize::from(chunk.hash.0[0]) % stripes;
-        let unasked = sources.iter().enumerate().filter(|(_, source)| !pull.asked.contains(source));
+        let unasked =
+            sources.iter().enumerate().filter(|(_, source)| asks.iter().all(|ask| ask.source != **source));
         let (_, &source) = unasked.min_by_key(|&(at, source)| {
-            (listed(&self.liars, source), listed(&self.late, source), at != stripe)
+            let lied = self.liars.get(source).is_some_and(|until| now < *until);
+            (lied, self.standings.get(source).is_some_and(|standing| standing.is_avoided(now)), at != stripe)
         })?;
-        pull.asked.push(source);
-        pull.silent.push(source);
-        let patience = if pull.asked.len() < sources.len() { patience } else { LAST_PATIENCE };
-        pull.due = turn.after(turn.place.round_trip(source) + patience);
-        self.timers.insert((pull.due, chunk));
+        self.standings.entry(source).or_default().asked(now);
+        let patience = if asks.len() + 1 < sources.len() { patience } else { LAST_PATIENCE };
+        let due = now + turn.place.round_trip(source) + patience;
+        asks.push(Ask { source, at: now, due, answered: false });
+        self.wake_at(due, chunk);
         Some(source)
     }
 }

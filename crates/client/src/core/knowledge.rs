@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use keel_machine::Instant;
+use keel_machine::{Hedges, Instant};
 use keel_proof::KeyRange;
 use keel_proof::catalog::Announcement;
 use keel_proof::{Certificate, Committee, Directory, Epoch, Hash, Invalid, Key, Lineage, RingId};
@@ -12,7 +12,6 @@ use keel_proof::{Cut, Placement, ServerId, SiteId, Succession, Verified, Verifie
 
 use super::content::PoorRelays;
 use super::gate::Gate;
-use super::hedges::Hedges;
 use super::probation::Probation;
 use super::route::Route;
 use super::suspicion::Suspicion;
@@ -79,7 +78,7 @@ impl Knowledge {
             routes: BTreeMap::new(),
             servers: Servers::default(),
             suspicion: Suspicion::new(),
-            hedges: Hedges::new(),
+            hedges: Hedges::default(),
             poor_relays: PoorRelays::default(),
             stirred: Vec::new(),
         };

@@ -8,7 +8,6 @@
 mod content;
 mod errand;
 mod gate;
-mod hedges;
 mod knowledge;
 mod lateness;
 mod probation;

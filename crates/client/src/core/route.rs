@@ -1,21 +1,22 @@
 //! Whom to ask for a ring's data, in what order, and how long to wait for each.
 //!
-//! The order is fixed by the layout, so that a site's readers meet at the same caches. A server that
-//! fails several reads in a row is passed over for a while, and then given one read as a probe.
+//! The order is fixed by the layout, so that a site's readers meet at the same caches. A server in poor
+//! [`Standing`] is passed over.
+//!
+//! The site's member stands in for followers that fail, but only for a moment. Then the reads go to a spare
+//! secondary, which begins to follow the ring because of them.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use keel_machine::Instant;
+use keel_machine::{Instant, Standing};
 use keel_proof::{Committee, Directory, Placement, RingId, ServerId, SiteId};
 
 use super::knowledge::Servers;
 use super::lateness::Slack;
 
-/// One slow moment fails the few reads that are in flight, and must not move a site's traffic.
-const MISSES_FORGIVEN: u32 = 3;
-const FIRST_AVOIDANCE: Duration = Duration::from_millis(250);
-const LONGEST_AVOIDANCE: Duration = Duration::from_secs(4);
+/// A spare has to copy the ring, which a restart or a slow moment of the followers is not worth.
+const DESERTION: Duration = Duration::from_secs(2);
 /// How many of the followers at the reader's own site are tried before going further.
 const OWN_FOLLOWERS: usize = 2;
 
@@ -24,17 +25,25 @@ pub(crate) struct Route {
     /// How many of the first stops are at the reader's site.
     local: usize,
     slack: Slack,
+    /// Since when no follower at the reader's site has been fit to ask.
+    deserted_since: Option<Instant>,
 }
 
 struct Stop {
     server: ServerId,
+    duty: Duty,
     /// What the network alone makes an answer take.
     least: Duration,
     /// What it adds if the server must first fetch the content.
     fetch: Duration,
-    misses: u32,
-    probes: u32,
-    avoided_until: Instant,
+    standing: Standing,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Duty {
+    Follower,
+    Member,
+    Spare,
 }
 
 /// The next server to ask, and what its answer may take.
@@ -54,20 +63,27 @@ impl Route {
     ) -> Self {
         let mut sites: Vec<SiteId> = directory.sites.keys().copied().collect();
         sites.sort_by_key(|site| (*site != from, directory.delay(from, *site)));
-        let mut route = Self { stops: Vec::new(), local: 0, slack: Slack::for_reads(fresh) };
+        let mut route =
+            Self { stops: Vec::new(), local: 0, slack: Slack::for_reads(fresh), deserted_since: None };
         for site in sites {
             let mut to_members: Vec<_> =
                 committee.members.iter().map(|member| 2 * directory.delay(site, member.site)).collect();
             to_members.sort_unstable();
             let attest = if fresh { to_members[committee.quorum() - 1] } else { Duration::ZERO };
             let least = 2 * directory.delay(from, site) + attest;
-            let stop = |server| Stop::new(server, least, to_members[0]);
+            let stop = |(server, duty)| Stop {
+                server,
+                duty,
+                least,
+                fetch: to_members[0],
+                standing: Standing::default(),
+            };
             let mut servers = servers_at(site, &placements[&site], committee, site == from);
             // Every server holds the catalog, which is how a client finds rings that have moved altogether.
             if committee.ring == RingId::CATALOG {
                 let primaries = directory.primaries().filter(|server| server.site == site);
                 let spare = primaries.map(|server| server.id).find(|id| committee.member(*id).is_err());
-                servers.extend(spare);
+                servers.extend(spare.map(|server| (server, Duty::Spare)));
             }
             route.stops.extend(servers.into_iter().map(stop));
             if site == from {
@@ -93,16 +109,34 @@ impl Route {
         servers: &Servers,
         asked: impl Fn(ServerId) -> bool,
     ) -> Option<Choice> {
+        let deserted = self.is_deserted(now, servers);
         let open = (self.stops.iter().enumerate())
             .filter(|(_, stop)| !asked(stop.server) && !servers.is_down(stop.server))
-            .map(|(index, stop)| (servers.is_shunned(now, stop.server), stop.avoided_until > now, index));
-        let (_, avoided, index) =
-            open.clone().find(|(shunned, avoided, _)| !shunned && !avoided).or_else(|| open.min())?;
+            .map(|(index, stop)| {
+                (servers.is_shunned(now, stop.server), stop.standing.is_avoided(now), index)
+            });
+        let mut fit =
+            open.clone().filter(|(shunned, avoided, _)| !shunned && !avoided).map(|(.., index)| index);
+        let is = |duty, index: usize| index < self.local && self.stops[index].duty == duty;
+        let index = match fit.next() {
+            Some(best) if deserted && is(Duty::Member, best) => {
+                fit.next().filter(|next| is(Duty::Spare, *next)).unwrap_or(best)
+            }
+            Some(best) => best,
+            None => open.min()?.2,
+        };
         let stop = &mut self.stops[index];
-        if !avoided && stop.misses > MISSES_FORGIVEN {
-            stop.avoid(now);
-        }
+        stop.standing.asked(now);
         Some(Choice { server: stop.server, network: stop.least + stop.fetch, slack: self.slack.allowed() })
+    }
+
+    fn is_deserted(&mut self, now: Instant, servers: &Servers) -> bool {
+        let mut followers = self.stops[..self.local].iter().filter(|stop| stop.duty == Duty::Follower);
+        let unfit = followers.all(|Stop { server, standing, .. }| {
+            standing.is_doubted() || servers.is_down(*server) || servers.is_shunned(now, *server)
+        });
+        self.deserted_since = unfit.then(|| self.deserted_since.unwrap_or(now));
+        self.deserted_since.is_some_and(|since| now.since(since) >= DESERTION)
     }
 
     pub fn is_local(&self, server: ServerId) -> bool {
@@ -111,22 +145,18 @@ impl Route {
 
     /// The server was late, or would not answer.
     pub fn missed(&mut self, now: Instant, server: ServerId) {
-        let Some(stop) = self.stop(server) else { return };
-        stop.misses = stop.misses.saturating_add(1);
-        if stop.misses == MISSES_FORGIVEN + 1 {
-            stop.avoid(now);
+        if let Some(stop) = self.stop(server) {
+            stop.standing.missed(now);
         }
     }
 
-    /// The server gave a good answer in `took`. Returns whether that was in time, which restores its standing.
-    pub fn answered(&mut self, server: ServerId, took: Duration) -> bool {
+    /// The server gave a good answer, which `took` this long. Returns whether that was in time.
+    pub fn answered(&mut self, server: ServerId, asked: Instant, took: Duration) -> bool {
         let allowed = self.slack.allowed();
         let Some(stop) = self.stop(server) else { return false };
+        stop.standing.answered(asked);
         let excess = took.saturating_sub(stop.least);
         let in_time = excess <= stop.fetch + allowed;
-        if in_time {
-            *stop = Stop::new(server, stop.least, stop.fetch);
-        }
         self.slack.observe(excess);
         in_time
     }
@@ -136,22 +166,19 @@ impl Route {
     }
 }
 
-impl Stop {
-    fn new(server: ServerId, least: Duration, fetch: Duration) -> Self {
-        Self { server, least, fetch, misses: 0, probes: 0, avoided_until: Instant::default() }
-    }
-
-    fn avoid(&mut self, now: Instant) {
-        self.avoided_until = now + (FIRST_AVOIDANCE * (1 << self.probes.min(8))).min(LONGEST_AVOIDANCE);
-        self.probes = self.probes.saturating_add(1);
-    }
-}
-
 /// The secondaries that follow the ring, the site's member, and a spare that follows once it is wanted.
-fn servers_at(site: SiteId, placement: &Placement, committee: &Committee, own: bool) -> Vec<ServerId> {
+fn servers_at(
+    site: SiteId,
+    placement: &Placement,
+    committee: &Committee,
+    own: bool,
+) -> Vec<(ServerId, Duty)> {
     let (followers, spares) =
         placement.ranked(committee.ring).split_at(placement.followers(committee.ring).len());
-    let member = committee.members.iter().find(|member| member.site == site).map(|member| &member.server);
+    let member = committee.members.iter().find(|member| member.site == site);
     let (following, spare) = if own { (OWN_FOLLOWERS, 1) } else { (1, 0) };
-    followers.iter().take(following).chain(member).chain(spares.iter().take(spare)).copied().collect()
+    (followers.iter().take(following).map(|server| (*server, Duty::Follower)))
+        .chain(member.map(|member| (member.server, Duty::Member)))
+        .chain(spares.iter().take(spare).map(|server| (*server, Duty::Spare)))
+        .collect()
 }

@@ -1,11 +1,11 @@
 //! An errand that puts one [`Question`] to the servers of a [`Route`](super::route::Route): one at a time, in rounds.
 //!
 //! A server that is late stays asked, so the first good answer wins, whoever sends it. Each one
-//! that is late doubles the slack for the next, and [`Hedges`](super::hedges::Hedges) bounds how many reads go on.
+//! that is late doubles the slack for the next, and [`Hedges`] bounds how many reads go on.
 
 use std::time::Duration;
 
-use keel_machine::Instant;
+use keel_machine::{Hedges, Instant};
 use keel_proof::{RingId, ServerId};
 use keel_wire::Message;
 use keel_wire::reply::{Declined, Reply};
@@ -16,8 +16,6 @@ use crate::{Account, Error, Trouble};
 
 const FIRST_PAUSE: Duration = Duration::from_millis(50);
 const LONGEST_PAUSE: Duration = Duration::from_secs(1);
-/// How soon a read that was refused a hedge asks again.
-const HOLD: Duration = Duration::from_millis(50);
 const MOST_DOUBLINGS: usize = 3;
 
 /// What any one server can answer, since the answer proves itself.
@@ -58,7 +56,7 @@ impl<Q: Question> Errand for Search<Q> {
         let (now, hedges) = (turn.now.instant, &mut turn.knowledge.hedges);
         match self.asked.last().filter(|_| self.awaited.is_some()) {
             Some(&(server, asked)) if !hedges.grant(now, server, asked, self.due, self.patience()) => {
-                self.wake = now + HOLD;
+                self.wake = now + Hedges::RETRY;
                 return None;
             }
             None if self.round == 0 => hedges.earn(),
@@ -140,7 +138,7 @@ impl<Q: Question> Search<Q> {
     fn found(&self, turn: &mut Turn, server: ServerId) {
         let Some(asked) = self.asked_at(server) else { return };
         let (now, (route, _)) = (turn.now.instant, turn.knowledge.route(self.ring, self.fresh));
-        if route.answered(server, now.since(asked + self.allowance)) {
+        if route.answered(server, asked, now.since(asked + self.allowance)) {
             self.late.iter().filter(|late| **late != server).for_each(|late| route.missed(now, *late));
         }
     }
