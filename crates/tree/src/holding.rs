@@ -240,6 +240,7 @@ impl Holding {
                 self.demand.insist(turn.now.instant);
                 self.feed.on_follow(turn, from, held, mend);
             }
+            ToHolder::Hurry(height) => self.feed.on_hurry(from, height),
             ToHolder::Push(push) => self.on_push(turn, from, push),
             ToHolder::Compare(epoch) => {
                 // A member that has left still shows the way to its successors.
@@ -302,7 +303,7 @@ impl Holding {
                 self.current |= !more;
                 self.advance(turn, snapshot, blocks);
             }
-            Some(Ok(Pushed::Gap)) => following.parent.mend(),
+            Some(Ok(Pushed::Gap)) => following.parent.on_gap(turn),
             Some(Ok(Pushed::OutOfReach)) if !following.parent.may_copy(turn) => {
                 following.parent.leave(turn, Offence::Slow)
             }
@@ -398,6 +399,9 @@ impl Holding {
     fn poll_following(&mut self, turn: &mut Turn) {
         let Some(following) = self.following.as_mut().filter(|_| self.transfer.is_none()) else { return };
         following.parent.poll(turn, &mut self.lineage, self.chain.as_ref().map(Chain::head));
+        if let Some(height) = self.reads.wanted.take() {
+            following.parent.hurry(turn, height);
+        }
         let Some(chain) = self.chain.as_ref().filter(|_| !self.damaged) else { return };
         self.current |= turn.passed(following.cut_off_at);
         if turn.passed(following.checkpoint_at) {

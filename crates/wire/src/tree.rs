@@ -89,6 +89,8 @@ pub enum ToHolder {
     FetchChunks(Purpose, Vec<ChunkId>),
     /// `None` for a chunk that the sender could not get.
     Chunks(Purpose, Vec<(ChunkId, Option<Blob>)>),
+    /// From a child: a reader waits for this height, so push it as soon as you have it.
+    Hurry(Height),
 }
 
 /// Certified blocks, from a parent to its child.

@@ -79,6 +79,12 @@ impl CacheTrial {
         [healthy].into_iter().chain(rows).map(|(victims, harm)| Self { victims, harm }).collect()
     }
 
+    /// Where the nearest member is gone, content has to come from afar, and no bar holds for the wait.
+    pub fn is_met_by(self, figures: CacheFigures) -> bool {
+        let wait = figures.wait_with_member.max(figures.wait_without_member);
+        (wait <= PROMPT || matches!(self.victims, Victims::Members)) && figures.current_after <= ONSET
+    }
+
     pub fn run(self, home: &str, length: Duration, seed: u64) -> CacheFigures {
         let mut shape = Shape { memberless: 1, ..Shape::tidewater(home) };
         shape.secondaries = sites(&shape).flat_map(|site| [site; SECONDARIES_A_SITE]).collect();
@@ -204,10 +210,6 @@ impl CacheFigures {
             percent_from_members: self.percent_from_members.max(other.percent_from_members),
             current_after: self.current_after.max(other.current_after),
         }
-    }
-
-    pub fn meet_the_bars(&self) -> bool {
-        self.wait_with_member.max(self.wait_without_member) <= PROMPT && self.current_after <= ONSET
     }
 }
 

@@ -126,9 +126,9 @@ pub fn cache_table(trials: &[CacheTrial], seeds: Range<u64>, threads: usize) -> 
             .fold(CacheFigures::default(), CacheFigures::worst);
         let [with, without, current] =
             [worst.wait_with_member, worst.wait_without_member, worst.current_after].map(|it| it.as_millis());
-        let verdict = if worst.meet_the_bars() { "" } else { "missed " };
+        let verdict = if trial.is_met_by(worst) { "" } else { "missed " };
         println!("| {trial} | {with} | {without} | {} | {current} | {verdict}|", worst.percent_from_members);
-        met &= worst.meet_the_bars();
+        met &= trial.is_met_by(worst);
     }
     met
 }

@@ -2,6 +2,8 @@
 //!
 //! A child holds its seat by asking again. One that finds no seat is a guest: it gets one push for each
 //! time that it asks, out of the [budget](crate::budget), so liars in every seat cannot starve it.
+//!
+//! Pushes are paced. A user who reads just after saving would wait out the pace, so a child may hurry its own.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -22,6 +24,7 @@ const LEASE: Duration = Duration::from_secs(2);
 /// Each certificate that leaves a member costs every follower, and every reader, 2f+1 signature checks.
 const MEMBER_PACE: Duration = Duration::from_millis(20);
 const SECONDARY_PACE: Duration = Duration::from_millis(2);
+const HURRIED_PACE: Duration = Duration::from_millis(6);
 
 /// Mending goes before copies, which keep the budget in debt.
 const OVERDRAFT: Duration = Duration::from_millis(50);
@@ -29,9 +32,8 @@ const OVERDRAFT: Duration = Duration::from_millis(50);
 #[derive(Default)]
 pub struct Feed {
     children: BTreeMap<ServerId, Child>,
-    /// Where the chain stood at the last push.
-    pushed: Position,
     rests_until: Instant,
+    hurry_rests_until: Instant,
 }
 
 struct Child {
@@ -39,8 +41,12 @@ struct Child {
     sent: Option<Height>,
     /// As `sent` was when it last asked. That much should have arrived by now.
     expected: Option<Height>,
+    /// Where the chain stood at its last push.
+    pushed: Position,
     /// Whether it waits for an answer, or for blocks that the others have had.
     owed: bool,
+    /// A height that a reader waits for there.
+    wanted: Option<Height>,
     /// `None` for a guest.
     seated_until: Option<Instant>,
 }
@@ -54,12 +60,26 @@ impl Feed {
         let seated_until = seated.then(|| turn.after(LEASE));
         let child = match known {
             Some(child) if !mend && held >= child.expected => {
-                Child { sent: child.sent.max(held), expected: child.sent, owed: child.owed, seated_until }
+                Child { sent: child.sent.max(held), expected: child.sent, seated_until, ..child }
             }
-            _ => Child { sent: held, expected: held, owed: true, seated_until },
+            _ => Child {
+                sent: held,
+                expected: held,
+                pushed: Position::default(),
+                owed: true,
+                wanted: None,
+                seated_until,
+            },
         };
         if seated || self.children.len() < SEATS + GUESTS {
             self.children.insert(from, child);
+        }
+    }
+
+    /// Of two heights the lower counts, so that one reader's wild floor hides no other's.
+    pub fn on_hurry(&mut self, from: ServerId, height: Height) {
+        if let Some(child) = self.children.get_mut(&from).filter(|child| child.sent < Some(height)) {
+            child.wanted = Some(child.wanted.map_or(height, |wanted| wanted.min(height)));
         }
     }
 
@@ -75,20 +95,31 @@ impl Feed {
     }
 
     pub fn deadline(&self, chain: &Chain) -> Option<Instant> {
-        let moved = self.pushed != chain.snapshot.certificate.position();
-        self.children.values().any(|child| moved || child.owed).then_some(self.rests_until)
+        let hurried = self.children.values().any(|child| child.is_hurried(chain));
+        self.next_for_all(chain).into_iter().chain(hurried.then_some(self.hurry_rests_until)).min()
+    }
+
+    fn next_for_all(&self, chain: &Chain) -> Option<Instant> {
+        self.children.values().any(|child| child.lacks(chain)).then_some(self.rests_until)
     }
 
     pub fn poll(&mut self, turn: &mut Turn, chain: &Chain) {
-        if self.deadline(chain).is_none_or(|due| !turn.passed(due)) {
-            return;
+        if self.next_for_all(chain).is_some_and(|due| turn.passed(due)) {
+            self.push_to_all(turn, chain);
+        } else if turn.passed(self.hurry_rests_until) {
+            let hurried = self.children.iter().filter(|(_, child)| child.is_hurried(chain));
+            for (server, sent) in Vec::from_iter(hurried.map(|(server, child)| (*server, child.sent))) {
+                self.push(turn, chain, sent, vec![server], false);
+                self.hurry_rests_until = turn.after(HURRIED_PACE);
+            }
         }
+    }
+
+    fn push_to_all(&mut self, turn: &mut Turn, chain: &Chain) {
         self.expire(turn);
-        let position = chain.snapshot.certificate.position();
-        let moved = std::mem::replace(&mut self.pushed, position) != position;
         // Those that keep up come first, and share one encoding.
         let mut groups = BTreeMap::<_, Vec<_>>::new();
-        for (server, child) in self.children.iter().filter(|(_, child)| moved || child.owed) {
+        for (server, child) in self.children.iter().filter(|(_, child)| child.lacks(chain)) {
             groups.entry((child.owed, child.sent)).or_default().push(*server);
         }
         for ((owed, sent), servers) in groups {
@@ -110,11 +141,22 @@ impl Feed {
                 // A child that has to copy asks again when it has.
                 Some(child) if child.seated_until.is_some() && sent.is_some() => {
                     child.sent = sent.max(Some(push.tip.certificate.head.height));
-                    child.owed = push.more;
+                    (child.pushed, child.owed) = (chain.snapshot.certificate.position(), push.more);
+                    child.wanted.take_if(|wanted| Some(*wanted) <= child.sent);
                 }
                 _ => drop(self.children.remove(server)),
             }
         }
         turn.broadcast(to, ToHolder::Push(push));
+    }
+}
+
+impl Child {
+    fn lacks(&self, chain: &Chain) -> bool {
+        self.owed || self.pushed != chain.snapshot.certificate.position()
+    }
+
+    fn is_hurried(&self, chain: &Chain) -> bool {
+        !self.owed && self.wanted.is_some_and(|wanted| wanted <= chain.head().height)
     }
 }

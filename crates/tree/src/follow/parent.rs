@@ -3,6 +3,8 @@
 //! Withholding looks like idleness, so silence alone proves nothing. We ask a few other elders, in turn,
 //! for their newest certificate. If one shows a head that our parent still has not given us a moment later,
 //! we move to that witness. We move back up to a better elder once it is forgiven and shows that it is current.
+//!
+//! A parent may trail a little once, as in a slow moment. One that makes a habit of it is left too.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -17,8 +19,11 @@ use crate::turn::Turn;
 /// How often we renew our seat, and ask one witness.
 const BEAT: Duration = Duration::from_millis(500);
 const WITNESSES: usize = 3;
-/// How far a parent may trail. Up to as much again is added at random before we fall back to a member.
+/// How far a parent may trail. Up to half as much again is added at random before we fall back to a member.
 const LAG: Duration = Duration::from_millis(400);
+/// Beyond the round trip to it, how far a parent may trail twice within this time.
+const HABITUAL_LAG: Duration = Duration::from_millis(100);
+const PROBATION: Duration = Duration::from_secs(4);
 /// If one parent after another trails, the fault is likely ours or the network's, and moving only adds
 /// load. So each move doubles the lag that we allow, up to this, until there has been none for a while.
 const LONGEST_LAG: Duration = Duration::from_millis(3200);
@@ -28,6 +33,8 @@ const SUSPECT_AGE: Duration = Duration::from_millis(1500);
 /// With one this old, every member that we know of may have been replaced.
 const ORPHANED_AGE: Duration = Duration::from_secs(3);
 const MEND_REST: Duration = Duration::from_millis(100);
+/// A link loses pushes only when it breaks, which shows as two gaps at most. So many in a row are the parent's doing.
+const GAPS: u32 = 4;
 
 /// Nobody is compared with a parent while we copy from it. So it may not send us to copy again so soon.
 const COPY_REST: Duration = Duration::from_secs(10);
@@ -38,6 +45,8 @@ const LONGEST_SHUN: Duration = Duration::from_secs(64);
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Offence {
     Slow,
+    /// It keeps leaving out pushes. Between them it looks current, so only a long shun keeps us from going back.
+    Skipped,
     Lied,
 }
 
@@ -48,6 +57,8 @@ pub struct Parent {
     shunned: BTreeMap<ServerId, Shun>,
     lag: Duration,
     calm_at: Instant,
+    probation_ends: Instant,
+    gaps: u32,
     beat: Instant,
     beats: usize,
     /// Whether the parent should start again from the height that we hold.
@@ -56,8 +67,14 @@ pub struct Parent {
     copy_rests_until: Instant,
     /// Those that we have asked, and that have not answered.
     asked: Vec<ServerId>,
-    /// What each witness showed past our head, and by when we expect it. Verified only if it is late.
-    ahead: BTreeMap<ServerId, (Tip, Instant)>,
+    ahead: BTreeMap<ServerId, Sighting>,
+}
+
+/// What a witness showed past our head. It is verified only if the parent has not matched it when it is due.
+struct Sighting {
+    tip: Tip,
+    slightly_late: Instant,
+    due: Instant,
 }
 
 struct Shun {
@@ -76,6 +93,8 @@ impl Parent {
             beats: 0,
             lag: LAG,
             calm_at: turn.now.instant,
+            probation_ends: Instant::default(),
+            gaps: 0,
             mend: true,
             mend_rests_until: turn.now.instant,
             copy_rests_until: turn.now.instant,
@@ -91,6 +110,36 @@ impl Parent {
     /// Asks for the blocks past our head again.
     pub fn mend(&mut self) {
         self.mend = true;
+    }
+
+    /// A push began past our head.
+    pub fn on_gap(&mut self, turn: &mut Turn) {
+        if !std::mem::replace(&mut self.mend, true) {
+            self.gaps = if turn.passed(self.probation_ends) { 1 } else { self.gaps + 1 };
+            self.probation_ends = turn.after(PROBATION);
+        }
+        if self.gaps >= GAPS && self.is_strict(turn) {
+            turn.rare("left a parent that skipped pushes");
+            self.unsettle(turn);
+            self.leave(turn, Offence::Skipped);
+        }
+    }
+
+    /// Going from one far member to another only moves load about, so it is not done lightly after a recent move.
+    fn is_strict(&self, turn: &Turn) -> bool {
+        let mut better = self.elders.iter().take_while(|elder| **elder != self.server);
+        self.lag == LAG || !better.any(|elder| turn.place.is_primary(*elder))
+    }
+
+    fn unsettle(&mut self, turn: &Turn) {
+        (self.lag, self.calm_at) = ((2 * self.lag).min(LONGEST_LAG), turn.after(CALM));
+    }
+
+    /// Only a member's pace is worth hurrying, and from another site the request would come too late.
+    pub fn hurry(&self, turn: &mut Turn, height: Height) {
+        if turn.place.is_primary(self.server) && turn.place.site_of(self.server) == Some(turn.place.site) {
+            turn.send(self.server, ToHolder::Hurry(height));
+        }
     }
 
     /// We have copied a state from the parent, and go on from there.
@@ -112,14 +161,15 @@ impl Parent {
 
     fn adopt(&mut self, server: ServerId) {
         (self.server, self.mend, self.copy_rests_until) = (server, true, Instant::default());
+        (self.probation_ends, self.gaps) = (Instant::default(), 0);
         self.ahead.clear();
     }
 
     fn shun(&mut self, turn: &Turn, server: ServerId, offence: Offence) {
         let recent = self.shunned.get(&server).filter(|shun| !turn.passed(shun.until + LONGEST_SHUN));
         let term = match offence {
-            Offence::Slow => recent.map_or(FIRST_SHUN, |shun| (2 * shun.term).min(LONGEST_SHUN)),
-            Offence::Lied => LONGEST_SHUN,
+            Offence::Slow => recent.map_or(FIRST_SHUN, |shun| (4 * shun.term).min(LONGEST_SHUN)),
+            Offence::Skipped | Offence::Lied => LONGEST_SHUN,
         };
         self.shunned.insert(server, Shun { until: turn.after(term), term });
     }
@@ -129,7 +179,7 @@ impl Parent {
     }
 
     pub fn deadline(&self) -> Instant {
-        let late = self.ahead.values().map(|(_, due)| *due);
+        let late = self.ahead.values().map(|sighting| sighting.due);
         late.chain(self.mend.then_some(self.mend_rests_until)).fold(self.beat, Instant::min)
     }
 
@@ -195,23 +245,41 @@ impl Parent {
         self.asked.swap_remove(asked);
         let shown = &tip.certificate.head;
         let rank = |server| self.elders.iter().position(|elder| *elder == server).unwrap_or(usize::MAX);
-        // Its word is enough here: if it then feeds us nothing, it is shunned for twice as long.
-        let keeps_up = head.is_none_or(|head| head.time.since(shown.time) < LAG / 2);
+        // Its word is enough here: if it then feeds us nothing, it is shunned for four times as long.
+        let keeps_up = head
+            .is_none_or(|head| head.time.since(shown.time) < HABITUAL_LAG + turn.place.round_trip(from) / 2);
         if rank(from) < rank(self.server) && keeps_up && !self.shuns(turn, from) {
             self.adopt(from);
+            self.probation_ends = turn.after(PROBATION);
         } else if from != self.server && head.is_none_or(|head| head.height < shown.height) {
-            let jitter = if turn.place.is_primary(from) { turn.jitter(LAG) } else { Duration::ZERO };
-            self.ahead.entry(from).or_insert((tip, turn.after(self.lag + jitter)));
+            let sighting = self.sighting(turn, from, tip);
+            self.ahead.entry(from).or_insert(sighting);
         }
+    }
+
+    fn sighting(&self, turn: &Turn, witness: ServerId, tip: Tip) -> Sighting {
+        let slight = HABITUAL_LAG + turn.place.round_trip(self.server);
+        let lag = if !turn.passed(self.probation_ends) && self.is_strict(turn) {
+            slight.min(self.lag)
+        } else {
+            self.lag
+        };
+        let jitter =
+            if turn.place.is_primary(witness) { turn.jitter(lag.min(LAG) / 2) } else { Duration::ZERO };
+        Sighting { tip, slightly_late: turn.after(slight), due: turn.after(lag + jitter) }
     }
 
     fn judge(&mut self, turn: &mut Turn, lineage: &mut Lineage, held: Option<Height>) {
         if turn.passed(self.calm_at) {
             self.lag = LAG;
         }
-        self.ahead.retain(|_, (tip, _)| held < Some(tip.certificate.head.height));
-        let late = self.ahead.extract_if(.., |_, (_, due)| turn.passed(*due)).next();
-        let Some((witness, (tip, _))) = late else { return };
+        for (_, matched) in self.ahead.extract_if(.., |_, it| held >= Some(it.tip.certificate.head.height)) {
+            if turn.passed(matched.slightly_late) {
+                self.probation_ends = turn.after(PROBATION);
+            }
+        }
+        let late = self.ahead.extract_if(.., |_, sighting| turn.passed(sighting.due)).next();
+        let Some((witness, Sighting { tip, .. })) = late else { return };
         if tip.certificate.head.epoch < lineage.committee().epoch || skips_epochs(lineage, &tip) {
             return;
         }
@@ -221,7 +289,7 @@ impl Parent {
                 turn.rare("left a parent that trailed");
                 self.shun(turn, self.server, Offence::Slow);
                 self.adopt(witness);
-                (self.lag, self.calm_at) = ((2 * self.lag).min(LONGEST_LAG), turn.after(CALM));
+                self.unsettle(turn);
             }
             Err(why) => {
                 turn.blame(witness, why);

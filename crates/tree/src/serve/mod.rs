@@ -13,7 +13,7 @@ use std::time::Duration;
 use keel_machine::{Instant, Link, Snapshot};
 use keel_proof::content::ChunkId;
 use keel_proof::map::MissingNode;
-use keel_proof::{Answer, Epoch, Found, Freshness, Head, Invalid, Pass, ProjectId, PublicKey, Query};
+use keel_proof::{Answer, Epoch, Found, Freshness, Head, Height, Invalid, Pass, ProjectId, PublicKey, Query};
 use keel_wire::Tag;
 use keel_wire::reply::{Declined, Reply};
 use keel_wire::tree::{Read, Span};
@@ -38,6 +38,8 @@ pub struct Reads {
     /// Whether the head has moved since the last poll.
     advanced: bool,
     shown: Shown,
+    /// The lowest floor of the reads that have been held since this was last taken.
+    pub wanted: Option<Height>,
     pub rounds: Rounds,
     pub contents: Contents,
     /// Whether a lookup met a node that our disk has lost.
@@ -61,7 +63,7 @@ pub struct ChunkRead {
 impl Reads {
     pub fn new() -> Self {
         let (held, shown, rounds) = Default::default();
-        Self { held, advanced: false, shown, rounds, contents: Contents::new(), damaged: false }
+        Self { held, advanced: false, shown, wanted: None, rounds, contents: Contents::new(), damaged: false }
     }
 
     pub fn on_read(&mut self, turn: &mut Turn, snapshot: &Snapshot, link: Link, read: Box<Read>) {
@@ -79,14 +81,17 @@ impl Reads {
             self.damaged |= self.prefetch(turn, snapshot, &reader.read).is_err();
             self.rounds.join(reader);
         } else if turn.now.time.since(head.time) < HOLD_AGE {
+            self.damaged |= self.prefetch(turn, snapshot, &reader.read).is_err();
+            let floor = Some(reader.read.floor).filter(|floor| *floor > head.height);
+            self.wanted = self.wanted.into_iter().chain(floor).min();
             self.held.push_back((turn.after(HOLD), reader));
         } else {
             reader.decline(turn, Declined::Behind(Some(head.time)));
         }
     }
 
-    /// Where no member is near, content costs a round trip, which can overlap with a fresh read's round.
-    /// Most fresh reads end in the version that we know already.
+    /// Where no member is near, content costs a round trip, which can overlap with a wait for a round or a head.
+    /// Most such reads end in the version that we know already.
     fn prefetch(&mut self, turn: &Turn, snapshot: &Snapshot, read: &Read) -> Result<(), MissingNode> {
         let far = snapshot.lineage.committee().members.iter().all(|member| member.site != turn.place.site);
         if let (true, Query::Latest(key), Some(_)) = (far, &read.query, read.span)
