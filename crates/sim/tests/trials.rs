@@ -1,9 +1,11 @@
-//! Rows of `cargo xtask sim trials` that once missed their bar. See `journal/a-leader-must-earn-its-place.md`.
+//! Rows of `cargo xtask sim trials` and `sim caches` that once missed their bar. See
+//! `journal/a-leader-must-earn-its-place.md` and `journal/reading-past-bad-caches.md`.
 
 use std::time::Duration;
 
+use keel_adversary::Attack;
 use keel_sim::Detail;
-use keel_sim::trial::{Trial, rows};
+use keel_sim::trial::{CacheTrial, Harm, Trial, Victims, rows};
 
 fn meets_its_bar(name: &str, seed: u64, seconds: u64) {
     let row = rows().into_iter().find(|row| row.name == name).unwrap();
@@ -42,4 +44,13 @@ fn a_user_who_always_has_saves_waiting_still_has_a_guaranteed_share() {
 #[test]
 fn two_censors_in_a_row_cost_under_two_seconds() {
     meets_its_bar("censor", 0, 5);
+}
+
+#[test]
+fn a_secondary_that_replays_or_feeds_late_slows_no_reader_of_its_child() {
+    for attack in [Attack::ReplayOld, Attack::SlowFeed { delay: Duration::from_millis(300) }] {
+        let trial = CacheTrial { victims: Victims::First(1), harm: Harm::Attack(attack) };
+        let figures = trial.run("tokyo", Duration::from_secs(5), 0);
+        assert!(trial.is_met_by(figures), "{trial}: {figures:?}");
+    }
 }

@@ -253,6 +253,25 @@ fn a_broken_link_is_left_at_once_and_a_late_answer_still_counts() {
 }
 
 #[test]
+fn the_member_stands_in_for_a_lost_follower_only_until_a_spare_can() {
+    let (ring, _, two, mut stage) = two_versions();
+    let (follower, read) = stage.read(&ring, PLAIN);
+    let spare = Placement::of(&ring.directory, HOME).ranked(read.ring)[1];
+    stage.link(follower, false);
+    let member = stage.read_from(&two, &ring, b"two");
+    assert_eq!(ring.directory.servers[&member].role, Role::Primary);
+
+    stage.pass(Duration::from_secs(2));
+    for _ in 0..10 {
+        assert_eq!(stage.read(&ring, PLAIN).0, spare);
+        stage.reply(spare, Reply::Declined(Declined::Behind(None)));
+        assert_eq!(stage.asked().0, member);
+    }
+    stage.link(follower, true);
+    assert_eq!(stage.read(&ring, PLAIN).0, follower);
+}
+
+#[test]
 fn a_site_of_liars_is_read_around_and_a_world_of_liars_fails_verification() {
     let (ring, _, two, mut stage) = two_versions();
     let (mut server, read) = stage.read(&ring, PLAIN);

@@ -92,6 +92,33 @@ fn a_parent_that_withholds_or_trails_is_left_within_three_seconds() {
 }
 
 #[test]
+fn a_parent_that_always_trails_a_little_or_skips_pushes_is_left_too() {
+    let skip = |push: &mut keel_wire::tree::Push| (push.tip.certificate.head.hash().0[0] < 128).then_some(0);
+    for (world, moves) in [(survives(|_| Some(300)), "trailed"), (survives(skip), "skipped pushes")] {
+        let left =
+            |(_, notice): &(_, Notice)| matches!(notice, Notice::Rare(RING, why) if why.ends_with(moves));
+        assert!(world.iter().all(|world| world.notices.iter().any(left)), "{moves}");
+    }
+}
+
+#[test]
+fn one_slow_moment_moves_nobody() {
+    let mut world = World::new(4);
+    world.meddler = Box::new(|_, _, message| {
+        Some(ms(if let Some(ToHolder::Push(_)) = between_holders(message) { 250 } else { 0 }))
+    });
+    world.run_busy(ms(100));
+    world.silence(&[]);
+    world.run_busy(ms(3000));
+    assert!(
+        !world
+            .notices
+            .iter()
+            .any(|(_, notice)| matches!(notice, Notice::Rare(RING, why) if why.starts_with("left")))
+    );
+}
+
+#[test]
 fn a_parent_that_alters_a_block_is_blamed_and_left() {
     let worlds = survives(|push| {
         push.blocks.iter_mut().for_each(|block| Arc::make_mut(block).batch.entries.clear());

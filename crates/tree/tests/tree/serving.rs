@@ -9,7 +9,7 @@ use keel_wire::tree::{Read, Span, ToHolder, ToTree};
 use keel_wire::{Message, Tag};
 
 use crate::ring::key;
-use crate::world::{HOME, MEMBERLESS, RING, World, between_holders, ms};
+use crate::world::{HOME, MEMBERLESS, Meddler, RING, World, between_holders, ms};
 
 fn with_file(secondaries_per_site: u32) -> World {
     let mut world = World::new(secondaries_per_site);
@@ -99,6 +99,59 @@ fn a_link_is_shown_a_new_head_only_when_a_read_needs_it() {
     world.save("b", b"last");
     world.run(ms(300));
     assert!(world.is_current(server));
+}
+
+#[test]
+fn a_read_just_after_a_save_does_not_wait_out_the_members_pace() {
+    let mut world = with_file(1);
+    world.save("a", b"second");
+    world.run(ms(1));
+    world.save("a", b"third");
+    let (read, began) = (Read { floor: world.ring.height(), ..world.reading("a") }, world.now().instant);
+    world.start(world.ranked(HOME)[0], &read);
+    assert_eq!(world.bytes(&read), b"third");
+    assert!(world.now().instant.since(began) < ms(10), "a few simulated hops within the site");
+}
+
+/// Reads 400 cold files, one each millisecond, and counts the chunks asked of the site's member and of others.
+fn pulls_under(meddler: Meddler) -> [usize; 2] {
+    let mut world = World::new(1);
+    let saves = (0..400u32).map(|file| world.saving(&file.to_string(), &file.to_le_bytes())).collect();
+    world.certify(saves);
+    world.run(ms(200));
+    world.meddler = meddler;
+    let reads = Vec::from_iter((0..400).map(|file| world.reading(&file.to_string())));
+    for read in &reads {
+        world.start(world.ranked(HOME)[0], read);
+        world.run(ms(1));
+    }
+    reads.iter().for_each(|read| drop(world.bytes(read)));
+    let mut asked = [0; 2];
+    for (_, to, message) in world.traffic() {
+        if let ToHolder::FetchChunks(_, chunks) = message {
+            asked[usize::from(to != ServerId(0))] += chunks.len();
+        }
+    }
+    asked
+}
+
+#[test]
+fn when_every_member_is_slow_few_pulls_are_sent_twice() {
+    let slow = |message: &mut Message| matches!(between_holders(message), Some(ToHolder::Chunks(..)));
+    let [near, far] =
+        pulls_under(Box::new(move |_, _, message| Some(ms(if slow(message) { 140 } else { 0 }))));
+    assert!(near == 400 && far < 100, "{near} and {far}");
+}
+
+#[test]
+fn a_member_that_drops_half_of_the_pulls_is_soon_passed_over() {
+    let mut answers = 0;
+    let [near, _] = pulls_under(Box::new(move |from, _, message| {
+        let content = from == ServerId(0) && matches!(between_holders(message), Some(ToHolder::Chunks(..)));
+        answers += u32::from(content);
+        (!content || answers % 2 == 0).then_some(ms(0))
+    }));
+    assert!(near < 250, "{near}");
 }
 
 #[test]

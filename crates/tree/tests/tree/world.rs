@@ -28,7 +28,7 @@ pub fn ms(millis: u64) -> Duration {
 }
 
 /// May change a message from one server to another. Gives its extra delay, or `None` to lose it.
-type Meddler = Box<dyn FnMut(ServerId, ServerId, &mut Message) -> Option<Duration>>;
+pub type Meddler = Box<dyn FnMut(ServerId, ServerId, &mut Message) -> Option<Duration>>;
 
 pub struct World {
     pub directory: Arc<Directory>,

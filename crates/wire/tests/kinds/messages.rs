@@ -97,6 +97,7 @@ fn to_tree(pins: &mut Pins) {
         ToHolder::Nodes { root: HASH, nodes: vec![(HASH, blob())] },
         ToHolder::FetchChunks(Purpose::Copy, vec![CHUNK]),
         ToHolder::Chunks(Purpose::Copy, vec![(CHUNK, Some(blob()))]),
+        ToHolder::Hurry(HEIGHT),
     ]);
     pins.variants([Purpose::Read, Purpose::Copy, Purpose::Stream]);
 }
