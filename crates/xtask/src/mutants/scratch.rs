@@ -10,7 +10,7 @@ use super::{Mutant, Test, patch};
 use crate::{cargo_command, root};
 
 /// All that it takes to build and run the tests.
-const COPIED: [&str; 4] = [".cargo", "Cargo.lock", "Cargo.toml", "crates"];
+const COPIED: [&str; 5] = [".cargo", "Cargo.lock", "Cargo.toml", "crates", "lab"];
 
 pub struct Scratch(PathBuf);
 
