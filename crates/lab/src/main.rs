@@ -4,7 +4,7 @@ use std::process::ExitCode;
 
 use anstream::eprintln;
 use clap::Parser;
-use keel_lab::commands::{audit, run, up};
+use keel_lab::commands::{audit, large, run, up};
 use keel_lab::{check, cluster, report};
 
 /// As in `keel`, so that the lab's servers are the ones that ship.
@@ -19,6 +19,8 @@ enum Command {
     Run(run::Args),
     /// Start a cluster with its delays and faults, and run a command in which `keel` is one of its users.
     Up(up::Args),
+    /// Save one large file and read it abroad, beside what the disks and plain TCP carry.
+    Large(large::Args),
     /// Judge the history of a run against each promise.
     Check(check::Args),
     /// Print the figures of a run, and write report.json and report.html.
@@ -35,6 +37,7 @@ fn main() -> ExitCode {
     let result = match Command::parse() {
         Command::Run(args) => run::command(&args).map(succeeded),
         Command::Up(args) => up::command(&args),
+        Command::Large(args) => large::command(&args).map(succeeded),
         Command::Check(args) => check::command(&args).map(succeeded),
         Command::Report(args) => report::command(&args).map(succeeded),
         Command::Audit(args) => audit::command(&args).map(succeeded),

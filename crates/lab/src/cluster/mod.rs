@@ -18,12 +18,12 @@ use futures_util::future::try_join_all;
 use keel_proof::ServerId;
 use parking_lot::Mutex;
 
-pub use usage::Usage;
+pub use usage::{Usage, peak_memory};
 
 use crate::clock::Clock;
 use crate::folder::RunFolder;
 use crate::formats::run_info::RunInfo;
-use crate::plan::{Plan, Wan};
+use crate::plan::{Plan, Seat, Wan};
 use crate::wan::Namespaces;
 use process::Process;
 use tally::Tally;
@@ -76,6 +76,12 @@ impl Cluster {
     pub fn account(&self, lies: &BTreeMap<ServerId, u64>, info: &mut RunInfo) {
         let disks = self.processes.iter().map(|process| (process.seat, process.disk_bytes()));
         self.tally.lock().account(disks, lies, info);
+    }
+
+    /// Each server, with the bytes on its disk and the most memory that it has had.
+    pub fn footprints(&self) -> impl Iterator<Item = (&'static Seat, u64, u64)> {
+        let memory = |process: &Process| process.id().map_or(0, peak_memory);
+        self.processes.iter().map(move |process| (process.seat, process.disk_bytes(), memory(process)))
     }
 
     /// Returns when all have ended.

@@ -128,8 +128,12 @@ impl Process {
         running.child.kill().await.with_context(|| format!("cannot kill {}", self.seat.name))
     }
 
+    pub fn id(&self) -> Option<u32> {
+        self.running.as_ref()?.child.id()
+    }
+
     fn signal(&self, signal: Signal) -> Result<()> {
-        let id = self.running.as_ref().and_then(|running| Pid::from_raw(running.child.id()?.cast_signed()));
+        let id = self.id().and_then(|id| Pid::from_raw(id.cast_signed()));
         Ok(id.map_or(Ok(()), |id| kill_process(id, signal))?)
     }
 

@@ -32,3 +32,10 @@ impl Usage {
         total.peak_memory_bytes = total.peak_memory_bytes.max(self.memory_bytes);
     }
 }
+
+/// The most bytes that a process has had resident. 0 once it has ended.
+pub fn peak_memory(process: u32) -> u64 {
+    let status = std::fs::read_to_string(format!("/proc/{process}/status")).unwrap_or_default();
+    let kib = status.lines().find_map(|line| line.strip_prefix("VmHWM:")?.strip_suffix("kB"));
+    kib.and_then(|kib| kib.trim().parse().ok()).unwrap_or(0) * 1024
+}

@@ -1,23 +1,26 @@
 //! The commands that start servers, and the arguments that they share.
 
 pub mod audit;
+pub mod large;
 pub mod run;
 pub mod up;
 
-use std::fs;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
+use std::{env, fs};
 
-use anyhow::{Context, Result, bail};
-use keel_client::Profile;
+use anyhow::{Context, Result, bail, ensure};
+use keel_client::{HOME_VARIABLE, Profile};
 use keel_proof::{Hash, SiteId};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use tokio::process::Command;
 use tokio::signal::unix::{SignalKind, signal};
 
 use crate::folder::RunFolder;
-use crate::formats::hosts::{Host, HostRole};
+use crate::formats::hosts::{self, Host, HostRole};
 use crate::formats::topology::Topology;
 use crate::formats::workload::Workload;
 use crate::plan::{Plan, Setup, Sharing, Wan};
+use crate::wan;
 
 /// Clear of the ports that `--hosts` uses, and of the ephemeral ones.
 const FIRST_LOCAL_PORT: u16 = 20_000;
@@ -61,6 +64,47 @@ impl ClusterArgs {
             data: None,
         })
     }
+
+    /// With no load, and one project `demo` whose home is at this site.
+    fn demo_setup(&self, site: &str) -> Result<Setup> {
+        let mut setup = self.setup()?;
+        let sites = setup.topology.sites.join(", ");
+        let site = setup.topology.site(site).with_context(|| format!("--site must be one of {sites}"))?;
+        let workload = &mut setup.workload;
+        (workload.users, workload.projects, workload.files, workload.cache_share) = (1, 1, 0, None);
+        workload.traffic.clear();
+        setup.demo_site = Some(site);
+        Ok(setup)
+    }
+}
+
+#[derive(Debug, clap::Args)]
+#[command(next_help_heading = "Several machines")]
+struct MachineArgs {
+    /// A line for each machine: name, address, site and role (primary, secondary, users or all).
+    #[arg(long, value_name = "FILE", requires = "me")]
+    hosts: Option<PathBuf>,
+    /// This machine's name in that file.
+    #[arg(long, value_name = "NAME", requires = "hosts")]
+    me: Option<String>,
+    /// Server n listens on this port plus n.
+    #[arg(long, value_name = "PORT", default_value_t = 10_000)]
+    first_port: u16,
+}
+
+impl MachineArgs {
+    fn spread(&self, setup: &mut Setup) -> Result<()> {
+        let (Some(file), Some(me)) = (&self.hosts, &self.me) else { return Ok(()) };
+        ensure!(
+            setup.wan != Wan::Netem,
+            "--wan netem is for one machine; shape the links, and use --wan none"
+        );
+        setup.hosts = hosts::load(file, &setup.topology)?;
+        let place = setup.hosts.iter().position(|host| host.name == *me);
+        setup.me = place.with_context(|| format!("{}: no machine is named {me}", file.display()))?;
+        setup.first_port = self.first_port;
+        Ok(())
+    }
 }
 
 /// All of 127/8 is this machine. An address made from the process id is one that no other lab has.
@@ -76,6 +120,19 @@ fn owner_profile(plan: &Plan, folder: &RunFolder, site: usize) -> Result<Profile
     let seed = Hash(plan.setup.administrator().seed());
     fs::write(profile.folder().join("administrator.key"), seed.to_string())?;
     Ok(profile)
+}
+
+/// A `keel` that lies beside this program comes first on the command's path.
+fn as_user(plan: &Plan, profile: &Path, site: usize, words: &[String]) -> Result<Command> {
+    let beside = env::current_exe()?.parent().map(Path::to_owned);
+    let path = env::var_os("PATH").unwrap_or_default();
+    let path = env::join_paths(beside.into_iter().chain(env::split_paths(&path)))?;
+
+    let inside = wan::namespace(plan, site).map(|name| ["ip".into(), "netns".into(), "exec".into(), name]);
+    let mut words = inside.iter().flatten().chain(words);
+    let mut command = Command::new(words.next().context("no command was given")?);
+    command.args(words).env(HOME_VARIABLE, profile).env("PATH", path).kill_on_drop(true);
+    Ok(command)
 }
 
 /// Runs `work` on this thread. A signal drops it, which ends its servers and removes its namespaces.

@@ -4,17 +4,16 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use anstream::eprintln;
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use tokio::task::spawn_blocking;
 
-use super::{ClusterArgs, owner_profile, until_signal};
+use super::{ClusterArgs, MachineArgs, owner_profile, until_signal};
 use crate::clock::{Clock, SECOND, micros, seconds, unix_us};
 use crate::cluster::Cluster;
 use crate::folder::RunFolder;
-use crate::formats::hosts;
 use crate::formats::run_info::RunInfo;
 use crate::load::{Load, audit, preload, roll_call, saved};
-use crate::plan::{Plan, Setup, Sharing, Wan};
+use crate::plan::{Plan, Setup, Sharing};
 use crate::{check, cores, report, wan};
 
 /// Between fixing the start and the first operation.
@@ -24,7 +23,7 @@ const LEAD_US: i64 = SECOND / 2;
 const MARGIN_US: i64 = 3 * SECOND;
 
 #[derive(Debug, clap::Args)]
-#[command(mut_arg("files", |files| files.required(true)))]
+#[command(mut_arg("files", |files| files.required(true)), mut_arg("hosts", |hosts| hosts.requires("start_at")))]
 pub struct Args {
     #[command(flatten)]
     cluster: ClusterArgs,
@@ -46,20 +45,13 @@ pub struct Args {
     /// Leave it to the kernel which cores each site runs on, even when the machine is busy.
     #[arg(long)]
     any_core: bool,
-    /// A line for each machine: name, address, site and role (primary, secondary, users or all).
-    #[arg(long, value_name = "FILE", requires_all = ["me", "start_at"], help_heading = "Several machines")]
-    hosts: Option<PathBuf>,
-    /// This machine's name in that file.
-    #[arg(long, value_name = "NAME", requires = "hosts", help_heading = "Several machines")]
-    me: Option<String>,
+    #[command(flatten)]
+    machines: MachineArgs,
     /// When the measured run begins. Leave time for the preload and the warm-up.
-    #[arg(long, value_name = "UNIX_TIME", requires = "hosts", help_heading = "Several machines")]
+    #[arg(long, value_name = "UNIX_TIME", requires = "hosts")]
     start_at: Option<f64>,
-    /// Server n listens on this port plus n.
-    #[arg(long, value_name = "PORT", default_value_t = 10_000, help_heading = "Several machines")]
-    first_port: u16,
     /// The longest that the servers wait for other machines to finish their audits.
-    #[arg(long, value_name = "SECONDS", default_value_t = 180, help_heading = "Several machines")]
+    #[arg(long, value_name = "SECONDS", default_value_t = 180)]
     linger_s: u64,
 }
 
@@ -105,16 +97,8 @@ impl Args {
         setup.workload.traffic.iter_mut().for_each(|stream| stream.per_s *= self.load);
         setup.sharing = self.sharing;
         setup.data = self.data.as_deref().map(std::path::absolute).transpose()?;
-        if let (Some(file), Some(me)) = (&self.hosts, &self.me) {
-            ensure!(
-                setup.wan != Wan::Netem,
-                "--wan netem is for one machine; shape the links, and use --wan none"
-            );
-            setup.hosts = hosts::load(file, &setup.topology)?;
-            let place = setup.hosts.iter().position(|host| host.name == *me);
-            setup.me = place.with_context(|| format!("{}: no machine is named {me}", file.display()))?;
-            (setup.first_port, setup.start_unix_us) = (self.first_port, self.start_at.map(micros));
-        }
+        self.machines.spread(&mut setup)?;
+        setup.start_unix_us = self.start_at.map(micros);
         Ok(setup)
     }
 }
@@ -189,7 +173,8 @@ async fn prepare(plan: &'static Plan, folder: &RunFolder, cluster: &mut Cluster)
     eprintln!("starting {} of {} servers", plan.local_servers().count(), plan.servers.len());
     cluster.found()?;
     cluster.start().await?;
-    tokio::try_join!(preload::run(plan, folder), roll_call::create(plan))?;
+    let roll = async { if plan.setup.hosts.len() > 1 { roll_call::create(plan).await } else { Ok(()) } };
+    tokio::try_join!(preload::run(plan, folder), roll)?;
     owner_profile(plan, folder, plan.setup.hosts[plan.setup.me].site)?;
     eprintln!("started and preloaded in {:.1} s", began.elapsed().as_secs_f64());
     if let Some(start) = plan.setup.start_unix_us.filter(|_| plan.has_old_disks()) {

@@ -1,17 +1,14 @@
 //! `keel-lab up`: the cluster, its delays and its faults, with a command of yours in place of the load.
 
-use std::env;
 use std::os::unix::process::ExitStatusExt;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::process::{ExitCode, ExitStatus};
 
 use anstream::eprintln;
 use anyhow::{Context, Result};
-use keel_client::HOME_VARIABLE;
 use keel_s3::Gateway;
-use tokio::process::Command;
 
-use super::{ClusterArgs, owner_profile, until_signal};
+use super::{ClusterArgs, as_user, owner_profile, until_signal};
 use crate::clock::{Clock, SECOND, unix_us};
 use crate::cluster::Cluster;
 use crate::folder::RunFolder;
@@ -40,15 +37,8 @@ pub struct Args {
 
 /// Gives the command's own exit code.
 pub fn command(args: &Args) -> Result<ExitCode> {
-    let mut setup = args.cluster.setup()?;
-    let sites = setup.topology.sites.join(", ");
-    let site = setup.topology.site(&args.site).with_context(|| format!("--site must be one of {sites}"))?;
-    let workload = &mut setup.workload;
-    (workload.users, workload.projects, workload.files, workload.cache_share) = (1, 1, 0, None);
-    workload.traffic.clear();
-    setup.demo_site = Some(site);
-
-    let plan = Plan::of(setup)?;
+    let plan = Plan::of(args.cluster.demo_setup(&args.site)?)?;
+    let site = plan.people.projects[0].home;
     let temporary = tempfile::Builder::new().prefix("keel-lab-").tempdir()?;
     let folder = RunFolder::create(args.out.as_deref().unwrap_or(temporary.path()), &plan.setup)?;
     let status = until_signal(host(plan, &folder, site, &args.command))?;
@@ -90,17 +80,4 @@ async fn host(plan: &'static Plan, folder: &RunFolder, site: usize, words: &[Str
     }
     cluster.stop().await?;
     Ok(status)
-}
-
-/// A `keel` that lies beside this program comes first on the command's path.
-fn as_user(plan: &Plan, profile: &Path, site: usize, words: &[String]) -> Result<Command> {
-    let beside = env::current_exe()?.parent().map(Path::to_owned);
-    let path = env::var_os("PATH").unwrap_or_default();
-    let path = env::join_paths(beside.into_iter().chain(env::split_paths(&path)))?;
-
-    let inside = wan::namespace(plan, site).map(|name| ["ip".into(), "netns".into(), "exec".into(), name]);
-    let mut words = inside.iter().flatten().chain(words);
-    let mut command = Command::new(words.next().context("no command was given")?);
-    command.args(words).env(HOME_VARIABLE, profile).env("PATH", path).kill_on_drop(true);
-    Ok(command)
 }

@@ -13,7 +13,7 @@ const LABEL: &str = "n";
 const WORD: u64 = 8;
 
 #[derive(Clone, Copy)]
-pub(super) struct Recipe {
+pub struct Recipe {
     key: u64,
     serial: u64,
     size: u64,

@@ -6,7 +6,7 @@
 
 mod actor;
 pub mod audit;
-mod content;
+pub mod content;
 mod lab;
 pub mod preload;
 mod progress;
@@ -148,6 +148,6 @@ async fn measure(plan: &Plan, meters: &[Arc<Meter>], clock: Clock) -> Resources 
 }
 
 /// A client that has seen nothing.
-fn new_client(plan: &Plan, site: usize) -> Client {
+pub fn new_client(plan: &Plan, site: usize) -> Client {
     Client::new(Arc::clone(&plan.directory), SiteId(site as u16), Verifier::default())
 }

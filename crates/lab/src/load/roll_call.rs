@@ -1,15 +1,16 @@
-//! How a machine knows that the others have finished their audits, so that its servers may stop.
+//! How a machine knows what the others have done, such as finishing their audits, so that its servers may stop.
 //!
-//! No machine talks to another. Each that has users saves an empty file in a project kept for this, and
-//! all of them read that project, which is no part of the history.
+//! No machine talks to another. Each saves notes in a project kept for this, and all of them read that
+//! project, which is no part of the history.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
 
 use anstream::eprintln;
 use anyhow::Result;
-use keel_client::{Pick, Recency, User};
-use keel_proof::{Condition, Key};
+use bytes::Bytes;
+use keel_client::{Pick, Recency, User, WHOLE};
+use keel_proof::{Condition, Key, ProjectId};
 
 use super::{audit, new_client, preload};
 use crate::plan::Plan;
@@ -18,12 +19,44 @@ use crate::wan::at_site;
 const GAP: Duration = Duration::from_millis(500);
 
 /// For the other machines to read the last name too.
-const FAREWELL: Duration = Duration::from_secs(3);
+pub const FAREWELL: Duration = Duration::from_secs(3);
+
+/// Named numbers. Posting and reading go on until they succeed.
+pub struct Notes {
+    user: User,
+    project: ProjectId,
+}
+
+impl Notes {
+    pub fn at(plan: &Plan, site: usize) -> Self {
+        let roll = &plan.people.roll;
+        Self { user: new_client(plan, site).user(roll.owner.clone()), project: roll.id }
+    }
+
+    pub async fn post(&self, name: &str, number: u64) {
+        let (key, bytes) = (Key::new(self.project, name), Bytes::from(number.to_le_bytes().to_vec()));
+        while self.user.save(&key, bytes.clone(), Condition::Always).await.and_then(|it| it.saved()).is_err()
+        {
+            tokio::time::sleep(GAP).await;
+        }
+    }
+
+    pub async fn read(&self, name: &str) -> u64 {
+        let (key, any_age) = (Key::new(self.project, name), Recency::Within(Duration::MAX));
+        loop {
+            let note = self.user.read(&key, Pick::Latest, WHOLE, any_age).await;
+            match note.ok().and_then(|note| note.value.bytes[..].try_into().ok()) {
+                Some(number) => return u64::from_le_bytes(number),
+                None => tokio::time::sleep(GAP).await,
+            }
+        }
+    }
+}
 
 /// The machine of the first lab does it. Any other does nothing.
 pub async fn create(plan: &'static Plan) -> Result<()> {
     let lab = plan.people.labs[0];
-    if plan.setup.hosts.len() > 1 && lab.machine == plan.setup.me {
+    if lab.machine == plan.setup.me {
         let create = move || async move {
             preload::create(plan, &new_client(plan, lab.site), &plan.people.roll).await.map(drop)
         };
@@ -40,8 +73,7 @@ pub async fn answer(plan: &'static Plan, round: usize, patience: Duration) -> Re
     eprintln!("serving until every machine has audited, for at most {} s", patience.as_secs());
     let site = audit::live_site(plan, plan.setup.hosts[plan.setup.me].site)?;
     at_site(plan, site, move || async move {
-        let user = new_client(plan, site).user(plan.people.roll.owner.clone());
-        match tokio::time::timeout(patience, call(plan, &user, round)).await {
+        match tokio::time::timeout(patience, call(plan, &Notes::at(plan, site), round)).await {
             Ok(()) => tokio::time::sleep(FAREWELL).await,
             Err(_) => eprintln!("not every machine was heard from"),
         }
@@ -50,18 +82,13 @@ pub async fn answer(plan: &'static Plan, round: usize, patience: Duration) -> Re
     .await
 }
 
-async fn call(plan: &Plan, user: &User, round: usize) {
-    let name = |machine: usize| Key::new(plan.people.roll.id, format!("{round}/{machine}"));
+async fn call(plan: &Plan, notes: &Notes, round: usize) {
+    let name = |machine: usize| format!("{round}/{machine}");
     let auditors: BTreeSet<usize> = plan.people.labs.iter().map(|lab| lab.machine).collect();
     if auditors.contains(&plan.setup.me) {
-        while user.save(&name(plan.setup.me), Vec::new().into(), Condition::Always).await.is_err() {
-            tokio::time::sleep(GAP).await;
-        }
+        notes.post(&name(plan.setup.me), 0).await;
     }
     for machine in auditors {
-        let (name, any_age) = (name(machine), Recency::Within(Duration::MAX));
-        while !user.stat(&name, Pick::Latest, any_age).await.is_ok_and(|found| found.is_some()) {
-            tokio::time::sleep(GAP).await;
-        }
+        notes.read(&name(machine)).await;
     }
 }

@@ -35,9 +35,10 @@ impl Seat {
         }
     }
 
-    /// An agreed start means machines of the run's own, whose names need not resolve to a local address.
+    /// On machines of the run's own, names need not resolve to a local address.
     pub fn listen_address(&self, setup: &Setup) -> String {
-        if setup.start_unix_us.is_some() { format!("0.0.0.0:{}", self.port) } else { self.address(setup) }
+        let is_spread = setup.start_unix_us.is_some() || setup.hosts.len() > 1;
+        if is_spread { format!("0.0.0.0:{}", self.port) } else { self.address(setup) }
     }
 
     pub fn record(&self, setup: &Setup) -> Server {
@@ -68,6 +69,11 @@ impl Plan {
             ..beside.clone()
         }
     }
+
+    /// Where plain TCP streams reach a server's machine. The ports follow the echoes'.
+    pub fn beside(&self, server: &Seat) -> Seat {
+        Seat { port: server.port + (self.servers.len() + self.setup.sites()) as u16, ..server.clone() }
+    }
 }
 
 /// A site's address inside its network namespace.
@@ -78,7 +84,7 @@ pub fn netem_address(site: usize) -> String {
 pub(super) fn seat(setup: &Setup) -> Result<Vec<Seat>> {
     let cluster = &setup.workload.cluster;
     let (primaries, secondaries) = (cluster.primaries_per_site, cluster.secondaries_per_site);
-    let ports = (u64::from(primaries) + u64::from(secondaries) + 1) * setup.sites() as u64;
+    let ports = (2 * (u64::from(primaries) + u64::from(secondaries)) + 1) * setup.sites() as u64;
     u16::try_from(u64::from(setup.first_port) + ports).ok().context("there are more servers than ports")?;
 
     let mut seats = Vec::new();

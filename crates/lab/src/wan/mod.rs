@@ -3,6 +3,7 @@
 mod builtin;
 mod echo;
 mod netem;
+pub mod plain;
 
 use anyhow::{Context, Result};
 use tokio::sync::oneshot;

@@ -1,0 +1,60 @@
+//! `keel-lab large`: one large file goes in at its home and comes out abroad, through the `keel` command.
+//!
+//! Each rate is set beside what the disks and plain TCP carry, measured just before it. Every machine prints
+//! the figures of its own part, and knows when its turn has come from notes in the cluster itself.
+
+mod copy;
+mod trial;
+
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, ensure};
+
+use super::{ClusterArgs, MachineArgs, until_signal};
+use crate::cluster::Cluster;
+use crate::folder::RunFolder;
+use crate::load::{preload, roll_call};
+use crate::plan::{Plan, Wan};
+use crate::wan::plain;
+use trial::Trial;
+
+#[derive(Debug, clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    cluster: ClusterArgs,
+    /// Where the file is saved, and the home of its project.
+    #[arg(long, value_name = "NAME", default_value = "boston")]
+    site: String,
+    /// Where it is read.
+    #[arg(long, value_name = "NAME", default_value = "singapore")]
+    abroad: String,
+    /// Its size. Every member keeps that much, and so does a cache abroad.
+    #[arg(long, value_name = "NUMBER", default_value_t = 2000)]
+    megabytes: u64,
+    /// The folder for the servers and their logs. The servers' folders are removed at the end.
+    #[arg(long, value_name = "FOLDER", default_value = "run")]
+    out: PathBuf,
+    #[command(flatten)]
+    machines: MachineArgs,
+}
+
+pub fn command(args: &Args) -> Result<()> {
+    let mut setup = args.cluster.demo_setup(&args.site)?;
+    let abroad = setup.topology.site(&args.abroad).context("--abroad is no site of the topology")?;
+    ensure!(
+        setup.wan != Wan::Netem,
+        "--wan netem is not supported here; shape the links, and use --wan none"
+    );
+    args.machines.spread(&mut setup)?;
+    let plan = Plan::of(setup)?;
+    let folder = RunFolder::create(&args.out, &plan.setup)?;
+    let outcome = until_signal(async {
+        let mut cluster = Cluster::of(plan, &folder)?;
+        cluster.found()?;
+        cluster.start().await?;
+        tokio::try_join!(plain::listen(plan), preload::run(plan, &folder), roll_call::create(plan))?;
+        Trial::new(plan, &folder, abroad, args.megabytes).run(&cluster).await?;
+        cluster.stop().await
+    });
+    folder.remove_servers().and(outcome)
+}
