@@ -11,12 +11,12 @@ use tokio::io::{AsyncRead, AsyncWriteExt};
 use tokio::sync::Notify;
 use tokio::task::AbortHandle;
 use tokio::time::{sleep, timeout};
-use tokio_rustls::TlsConnector;
+use tokio_rustls::{TlsConnector, client::TlsStream};
 
 use crate::hello::{GREETING_BYTES, Hello, Welcome};
 use crate::outbox::Outbox;
 use crate::strands::Traffic;
-use crate::{Endpoint, Frame, LinkError, Meter, entropy, frame, socket, tls};
+use crate::{Endpoint, Frame, LinkError, Meter, entropy, frame, haul, socket, tls};
 
 /// Covers the kernel's first repeat of a lost SYN. Its later ones are slower than dialling afresh.
 const CONNECT: Duration = Duration::from_millis(1800);
@@ -60,7 +60,7 @@ struct Shared {
     down: AtomicBool,
 }
 
-type OnEvent = Box<dyn FnMut(LinkEvent) + Send>;
+type OnEvent = Box<dyn Fn(LinkEvent) + Send + Sync>;
 
 struct Task {
     shared: Arc<Shared>,
@@ -68,8 +68,10 @@ struct Task {
     connector: TlsConnector,
     hello: Frame,
     lane: Lane,
+    is_further: bool,
     meter: Arc<Meter>,
     traffic: Arc<Traffic>,
+    on_event: OnEvent,
 }
 
 impl Strand {
@@ -86,11 +88,13 @@ impl Strand {
             address: to.address.clone(),
             connector: from.credentials.connector(to.identity),
             lane: hello.lane,
+            is_further: hello.strand > 0,
             hello: Frame::of(&hello).expect("a greeting is small"),
             meter: Arc::clone(from.meter()),
             traffic,
+            on_event,
         };
-        Self { shared, task: tokio::spawn(task.run(on_event)).abort_handle() }
+        Self { shared, task: tokio::spawn(Arc::new(task).run()).abort_handle() }
     }
 
     pub fn send(&self, frame: Frame) -> bool {
@@ -129,7 +133,7 @@ impl Drop for Strand {
 }
 
 impl Task {
-    async fn run(self, mut on_event: OnEvent) {
+    async fn run(self: Arc<Self>) {
         let shared = &self.shared;
         let mut pause = FIRST_PAUSE;
         loop {
@@ -137,10 +141,10 @@ impl Task {
                 shared.wake.notified().await;
             }
             // Boxed, so that a link which is not connected holds no room for a connection.
-            let Err(error) = Box::pin(self.converse(&mut on_event)).await;
+            let Err(error) = Box::pin(self.connect()).await;
             shared.up.store(false, SeqCst);
             let was_down = shared.down.swap(error != LinkError::Idle, SeqCst);
-            on_event(LinkEvent::Down(error));
+            (self.on_event)(LinkEvent::Down(error));
 
             pause = if was_down { LONGEST_PAUSE.min(2 * pause) } else { FIRST_PAUSE };
             // Jitter keeps a site's servers from all dialling a restarted peer in the same instant.
@@ -149,36 +153,44 @@ impl Task {
         }
     }
 
-    async fn converse(&self, on_event: &mut OnEvent) -> Result<Infallible, LinkError> {
+    async fn connect(self: &Arc<Self>) -> Result<Infallible, LinkError> {
         let stream = timeout(CONNECT, socket::connect(&self.address)).await??;
         socket::suit_to(self.lane, &stream);
         let mut stream = timeout(HANDSHAKE, self.connector.connect(tls::any_name(), stream)).await??;
         stream.write_all(self.hello.bytes()).await?;
         stream.flush().await?;
+        if !self.is_further {
+            return self.converse(stream).await;
+        }
+        let task = Arc::clone(self);
+        haul::run(async move {
+            haul::adopt(stream.get_mut().0)?;
+            task.converse(stream).await
+        })
+        .await
+    }
+
+    async fn converse(&self, stream: TlsStream<socket::Stream>) -> Result<Infallible, LinkError> {
         let (reader, writer) = tokio::io::split(stream);
         tokio::select! {
-            ended = self.receive(reader, on_event) => ended,
+            ended = self.receive(reader) => ended,
             ended = self.shared.outbox.pump(writer, &self.meter) => ended,
             () = unused_for(IDLE, &self.shared.used) => Err(LinkError::Idle),
         }
     }
 
-    async fn receive(
-        &self,
-        mut reader: impl AsyncRead + Unpin,
-        on_event: &mut OnEvent,
-    ) -> Result<Infallible, LinkError> {
+    async fn receive(&self, mut reader: impl AsyncRead + Unpin) -> Result<Infallible, LinkError> {
         let welcome = timeout(HANDSHAKE, frame::read(&mut reader, GREETING_BYTES)).await??;
         frame::decode::<Welcome>(&welcome)??;
         self.shared.down.store(false, SeqCst);
         self.shared.up.store(true, SeqCst);
-        on_event(LinkEvent::Up);
+        (self.on_event)(LinkEvent::Up);
         loop {
             let body = frame::read(&mut reader, FRAME_BYTES).await?;
             self.meter.count_received(&body);
             self.traffic.count(body.len());
             self.shared.used.store(true, SeqCst);
-            on_event(LinkEvent::Message(frame::decode(&body)?));
+            (self.on_event)(LinkEvent::Message(frame::decode(&body)?));
         }
     }
 }

@@ -9,7 +9,7 @@ use crate::LinkError;
 
 pub(crate) const HEADER_BYTES: usize = 4;
 
-/// The most that is allocated on a peer's word alone. Beyond it, memory follows the bytes that arrive.
+/// The most that is allocated on a client's word alone. For more, it first takes a share of a pool.
 pub(crate) const TRUSTED_BYTES: usize = 128 * 1024;
 
 /// An encoded message. Clones are cheap, so one encoding can go to many peers.
@@ -58,12 +58,9 @@ pub(crate) async fn read_body(
     reader: &mut (impl AsyncRead + Unpin),
     length: usize,
 ) -> Result<Vec<u8>, LinkError> {
-    let mut body = Vec::new();
+    let mut body = Vec::with_capacity(length);
     while body.len() < length {
         let missing = length - body.len();
-        if body.len() == body.capacity() {
-            body.reserve_exact(missing.min(TRUSTED_BYTES.max(3 * body.len())));
-        }
         if reader.read_buf(&mut (&mut body).limit(missing)).await? == 0 {
             return Err(LinkError::Closed);
         }

@@ -1,7 +1,8 @@
 //! A link to one server: one connection, or for [`Lane::Bulk`] several while large frames flow.
 //!
 //! With stock TCP settings one connection carries a few megabytes in a round trip, which is far from
-//! filling a long path. Frames take turns on the strands, and so do the replies to them.
+//! filling a long path. Frames take turns on the further strands, and so do the replies to them. The first
+//! strand is left for a server's small frames, such as the content of small files.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -14,7 +15,7 @@ use crate::dial::Strand;
 use crate::hello::Hello;
 use crate::{Endpoint, Frame, LinkEvent};
 
-pub(crate) const STRANDS: u8 = 8;
+pub(crate) const STRANDS: u8 = 1 + 8;
 
 /// A link widens when this much has passed, either way and in large frames, within one period.
 const WIDEN_BYTES: usize = 4 * 1024 * 1024;
@@ -27,6 +28,8 @@ pub struct Dialled {
     /// Only the first tells of going up and down.
     strands: Vec<Strand>,
     traffic: Arc<Traffic>,
+    /// As for a client, whose small frames may have large replies.
+    has_replies: bool,
 }
 
 #[derive(Default)]
@@ -58,7 +61,7 @@ impl Dialled {
             Strand::spawn(from, to, Hello { strand, ..hello }, Arc::clone(&traffic), Box::new(tell))
         };
         let strands = (0..if hello.lane == Lane::Bulk { STRANDS } else { 1 }).map(spawn).collect();
-        Self { strands, traffic }
+        Self { strands, traffic, has_replies: hello.dialer.server.is_none() }
     }
 
     /// Queues a message. False if it is too large, or if the link is too far behind.
@@ -68,7 +71,8 @@ impl Dialled {
 
     pub fn send_frame(&self, frame: Frame) -> bool {
         self.traffic.count(frame.bytes().len());
-        self.choose().send(frame)
+        let may_be_large = self.has_replies || frame.bytes().len() >= LARGE_BYTES;
+        may_be_large.then(|| self.further()).flatten().unwrap_or(&self.strands[0]).send(frame)
     }
 
     /// Counts as a use: the link is dialled if need be, and stays open for a while.
@@ -87,15 +91,12 @@ impl Dialled {
     }
 
     /// No frame waits for a further strand to be dialled, nor behind a long queue on one.
-    fn choose(&self) -> &Strand {
-        let turn = (self.strands.len() > 1 && !self.is_down()).then(|| self.traffic.next_turn()).flatten();
-        let Some(turn) = turn else { return &self.strands[0] };
+    fn further(&self) -> Option<&Strand> {
+        let further = &self.strands[1..];
+        let turn = (!further.is_empty() && !self.is_down()).then(|| self.traffic.next_turn()).flatten()?;
         self.strands.iter().for_each(Strand::warm);
-        let in_turn = self.strands.iter().cycle().skip(turn % self.strands.len()).take(self.strands.len());
-        in_turn
-            .filter(|strand| strand.is_up())
-            .min_by_key(|strand| strand.backlog())
-            .unwrap_or(&self.strands[0])
+        let in_turn = further.iter().cycle().skip(turn % further.len()).take(further.len());
+        in_turn.filter(|strand| strand.is_up()).min_by_key(|strand| strand.backlog())
     }
 }
 

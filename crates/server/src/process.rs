@@ -39,7 +39,7 @@ pub(crate) fn report_panics(fatal: Sender<Error>) {
     panic::set_hook(Box::new(move |panic| {
         print(panic);
         let name = thread::current().name().unwrap_or("unnamed").to_owned();
-        if name != NETWORK_THREAD {
+        if name != NETWORK_THREAD && name != keel_net::BULK_THREAD {
             let _ = fatal.send(Error::Panicked(name));
         }
     }));

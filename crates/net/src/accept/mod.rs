@@ -30,7 +30,7 @@ use crate::hello::{GREETING_BYTES, Hello, Welcome};
 use crate::outbox::Outbox;
 use crate::strands::STRANDS;
 use crate::wan::Path;
-use crate::{Endpoint, Frame, LinkError, Meter, Refusal, Wan, frame, socket, tls};
+use crate::{Endpoint, Frame, LinkError, Meter, Refusal, Wan, frame, haul, socket, tls};
 
 const HANDSHAKES: usize = 1024;
 
@@ -113,14 +113,28 @@ impl<I: Inbox> Acceptor<I> {
         }
     }
 
-    async fn attend(&self, number: u64, stream: TcpStream) -> Result<Infallible, LinkError> {
-        let (connection, key, greeting) = self.handshake(number, stream).await?;
+    async fn attend(self: &Arc<Self>, number: u64, stream: TcpStream) -> Result<Infallible, LinkError> {
+        let (mut connection, key, greeting) = self.handshake(number, stream).await?;
         let hello = Hello::check(&greeting, &key, &self.directory.read());
         let hello = match hello {
             Ok(hello) => hello,
             Err(refusal) => return Err(refuse(connection, refusal).await),
         };
         socket::suit_to(hello.lane, connection.get_ref().0);
+        let link = Link { number, key };
+        if hello.strand == 0 {
+            return self.admit(connection, link, hello).await;
+        }
+        let acceptor = Arc::clone(self);
+        haul::run(async move {
+            haul::adopt(connection.get_mut().0)?;
+            acceptor.admit(connection, link, hello).await
+        })
+        .await
+    }
+
+    /// Gives the connection its place, as a server's or a client's, for as long as it lasts.
+    async fn admit(&self, connection: Connection, link: Link, hello: Hello) -> Result<Infallible, LinkError> {
         let path = self.wan.clone().map(|wan| Path { wan, dialer: hello.dialer });
         if let Some(path) = &path {
             path.handshake().await.ok_or(LinkError::Closed)?;
@@ -136,7 +150,6 @@ impl<I: Inbox> Acceptor<I> {
                 }
             }
             None => {
-                let link = Link { number, key };
                 let Some(outbox) = self.clients.admit(link, path.clone()) else {
                     return Err(refuse(connection, Refusal::Full).await);
                 };
