@@ -187,7 +187,7 @@ impl<'a> Trial<'a> {
     }
 
     fn quorum(&self) -> usize {
-        2 * self.plan.setup.workload.faults_tolerated as usize + 1
+        2 * self.plan.setup.workload.faults_tolerated + 1
     }
 
     fn seat(&self, server: ServerId) -> &'static Seat {
