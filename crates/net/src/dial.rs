@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use keel_proof::Server;
 use keel_wire::{FRAME_BYTES, Lane, Message};
-use tokio::io::{AsyncRead, AsyncWriteExt};
+use tokio::io::AsyncRead;
 use tokio::sync::Notify;
 use tokio::task::AbortHandle;
 use tokio::time::{sleep, timeout};
@@ -157,8 +157,7 @@ impl Task {
         let stream = timeout(CONNECT, socket::connect(&self.address)).await??;
         socket::suit_to(self.lane, &stream);
         let mut stream = timeout(HANDSHAKE, self.connector.connect(tls::any_name(), stream)).await??;
-        stream.write_all(self.hello.bytes()).await?;
-        stream.flush().await?;
+        self.hello.write_to(&mut stream).await?;
         if !self.is_further {
             return self.converse(stream).await;
         }

@@ -1,9 +1,11 @@
 //! A frame is a little-endian `u32` length, then that many bytes of borsh.
 
+use std::io;
+
 use borsh::{BorshDeserialize, BorshSerialize};
-use bytes::{BufMut, Bytes};
-use keel_wire::{FRAME_BYTES, Message};
-use tokio::io::{AsyncRead, AsyncReadExt};
+use bytes::{Buf, BufMut, Bytes};
+use keel_wire::{FRAME_BYTES, Message, Tag};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
 use crate::LinkError;
 
@@ -14,30 +16,70 @@ pub(crate) const TRUSTED_BYTES: usize = 128 * 1024;
 
 /// An encoded message. Clones are cheap, so one encoding can go to many peers.
 #[derive(Clone, Debug)]
-pub struct Frame(Bytes);
+pub struct Frame {
+    head: Bytes,
+    /// A large chunk is not copied: it goes to the connection from where it lies.
+    tail: Bytes,
+    /// For a reply.
+    pub(crate) tag: Option<Tag>,
+}
+
+/// Keeps as much of what is written as it has room for.
+struct Head {
+    bytes: Vec<u8>,
+    room: usize,
+}
 
 impl Frame {
     /// `None` if the message is too large for any peer to accept.
     pub fn new(message: &Message) -> Option<Self> {
-        Self::of(message)
+        let tail = message.trailing_chunk().filter(|chunk| chunk.len() > TRUSTED_BYTES);
+        let frame = Self::ending_in(message, tail.map(|chunk| chunk.0.clone()).unwrap_or_default())?;
+        Some(if let Message::Reply(tag, _) = message { Self { tag: Some(*tag), ..frame } } else { frame })
     }
 
     pub(crate) fn of(value: &impl BorshSerialize) -> Option<Self> {
+        Self::ending_in(value, Bytes::new())
+    }
+
+    fn ending_in(value: &impl BorshSerialize, tail: Bytes) -> Option<Self> {
         let length = borsh::object_length(value).ok().filter(|length| *length <= FRAME_BYTES)?;
-        let mut bytes = Vec::with_capacity(HEADER_BYTES + length);
-        bytes.put_u32_le(length as u32);
-        value.serialize(&mut bytes).ok()?;
-        Some(Self(bytes.into()))
+        let room = HEADER_BYTES + length - tail.len();
+        let mut head = Head { bytes: Vec::with_capacity(room), room };
+        (length as u32, value).serialize(&mut head).ok()?;
+        Some(Self { head: head.bytes.into(), tail, tag: None })
     }
 
     /// What a hostile peer might send.
     #[cfg(test)]
     pub(crate) fn raw(bytes: &'static [u8]) -> Self {
-        Self(Bytes::from_static(bytes))
+        Self { head: Bytes::from_static(bytes), tail: Bytes::new(), tag: None }
     }
 
-    pub(crate) fn bytes(&self) -> &[u8] {
-        &self.0
+    pub(crate) fn size(&self) -> usize {
+        self.head.len() + self.tail.len()
+    }
+
+    pub(crate) fn parts(&self) -> impl Iterator<Item = &[u8]> {
+        [&self.head[..], &self.tail[..]].into_iter().filter(|part| !part.is_empty())
+    }
+
+    pub(crate) async fn write_to(&self, writer: &mut (impl AsyncWrite + Unpin)) -> io::Result<()> {
+        writer.write_all_buf(&mut Buf::chain(&self.head[..], &self.tail[..])).await?;
+        writer.flush().await
+    }
+}
+
+impl io::Write for Head {
+    #[inline]
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        let (room, kept) = (self.room, &mut self.bytes);
+        kept.extend_from_slice(&bytes[..bytes.len().min(room - kept.len())]);
+        Ok(bytes.len())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
     }
 }
 
@@ -74,12 +116,34 @@ pub(crate) fn decode<T: BorshDeserialize>(body: &[u8]) -> Result<T, LinkError> {
 
 #[cfg(test)]
 mod tests {
+    use keel_proof::content::{ChunkId, Slice};
+    use keel_proof::{Blob, Hash, ProjectId, RingId};
+    use keel_wire::depot::{ToDepot, Transfer};
+    use keel_wire::reply::Reply;
+    use keel_wire::tree::{Purpose, ToHolder, ToTree};
+
     use super::*;
+
+    #[test]
+    fn a_chunk_that_is_not_copied_makes_the_same_bytes() {
+        let bytes = Blob::from((0..2 * TRUSTED_BYTES).map(|at| (at % 251) as u8).collect::<Vec<_>>());
+        let (ring, chunk) = (RingId(0), ChunkId { project: ProjectId(1), hash: Hash([2; 32]) });
+        let chunks = ToHolder::Chunks(Purpose::Stream, vec![(chunk, Some(bytes.clone())); 2]);
+        for message in [
+            Message::Reply(Tag(3), Reply::Slice(Slice(bytes.clone()))),
+            Message::Depot(ToDepot::Member { ring, chunk, message: Transfer::Here(bytes.clone()) }),
+            Message::Tree(ToTree::Holder { ring, message: chunks }),
+        ] {
+            let frame = Frame::new(&message).unwrap();
+            assert_eq!(frame.tail.as_ptr(), bytes.as_ptr());
+            assert!(frame.parts().collect::<Vec<_>>().concat() == Frame::of(&message).unwrap().head);
+        }
+    }
 
     #[tokio::test]
     async fn frames_are_read_one_at_a_time_whatever_their_size() {
         let values = [vec![], vec![1u8; 3], vec![2; 5 * TRUSTED_BYTES], vec![3; 7]];
-        let stream: Vec<u8> = values.iter().flat_map(|value| Frame::of(value).unwrap().0).collect();
+        let stream: Vec<u8> = values.iter().flat_map(|value| Frame::of(value).unwrap().head).collect();
         let mut reader = stream.as_slice();
         for value in values {
             assert_eq!(decode(&read(&mut reader, FRAME_BYTES).await.unwrap()), Ok(value));

@@ -2,14 +2,18 @@
 //!
 //! Whatever has gathered while the last write was under way goes out in the next, so a busy link makes
 //! few system calls and a quiet one adds no delay.
+//!
+//! A frame that finds no room is dropped. That would cost a download seconds, so room for a chunk is reserved
+//! before its request is let in, and downloads wait for each other instead.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::convert::Infallible;
 use std::io::IoSlice;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 use std::time::{Duration, Instant};
 
+use keel_wire::Tag;
 use parking_lot::Mutex;
 use tokio::io::{AsyncWrite, AsyncWriteExt};
 use tokio::sync::Notify;
@@ -32,6 +36,12 @@ const POOL_BYTES: usize = 256 * 1024 * 1024;
 /// A whole chunk, with its proof.
 const ONE_ANSWER_BYTES: usize = 1280 * 1024;
 
+/// What a slice of a chunk may take beyond its content.
+const PROOF_BYTES: usize = 48 * 1024;
+
+/// How often a reservation looks whether other connections have made room.
+const LOOK_AGAIN: Duration = Duration::from_millis(5);
+
 /// The frames of one write, at most.
 const RUN_FRAMES: usize = 256;
 
@@ -51,6 +61,8 @@ pub(crate) struct Outbox {
     frames: Mutex<VecDeque<(Instant, Frame)>>,
     /// Includes the run that is being written.
     bytes: AtomicUsize,
+    /// Charged to the pool until the reply comes, each with when it was made.
+    reservations: Mutex<BTreeMap<Tag, (usize, Instant)>>,
     pool: Arc<Pool>,
     filled: Notify,
     drained: Notify,
@@ -84,6 +96,12 @@ impl Pool {
             ALLOWANCE_BYTES
         }
     }
+
+    /// Beyond three quarters, only for a connection that has nothing else. The last eighth is never reserved.
+    fn reserve(&self, size: usize, is_first: bool) -> bool {
+        let most = self.most.load(SeqCst) / 8 * if is_first { 7 } else { 6 };
+        self.bytes.fetch_update(SeqCst, SeqCst, |bytes| (bytes < most).then_some(bytes + size)).is_ok()
+    }
 }
 
 impl Outbox {
@@ -95,10 +113,11 @@ impl Outbox {
 
     /// False if the frame was dropped for lack of room.
     pub fn push(&self, frame: Frame, due: Instant) -> bool {
-        let size = frame.bytes().len();
+        let size = frame.size();
+        let reserved = frame.tag.map_or(0, |tag| self.release(tag));
         let mut frames = self.frames.lock();
         let backlog = self.bytes.load(SeqCst) + size;
-        if backlog > self.pool.share() {
+        if size > reserved && backlog > self.pool.share() {
             return false;
         }
         self.bytes.fetch_add(size, SeqCst);
@@ -110,6 +129,35 @@ impl Outbox {
             self.filled.notify_one();
         }
         true
+    }
+
+    /// Waits for room for a reply with this much content, which will then not be dropped.
+    pub async fn reserve(&self, tag: Tag, content_bytes: usize) {
+        self.release(tag);
+        loop {
+            let drained = self.drained.notified();
+            if self.try_reserve(tag, content_bytes + PROOF_BYTES) {
+                return;
+            }
+            timeout(LOOK_AGAIN, drained).await.ok();
+        }
+    }
+
+    fn try_reserve(&self, tag: Tag, size: usize) -> bool {
+        let (mut reservations, now) = (self.reservations.lock(), Instant::now());
+        for (_, (unanswered, _)) in reservations.extract_if(.., |_, (_, since)| now > *since + STALL) {
+            self.pool.bytes.fetch_sub(unanswered, SeqCst);
+        }
+        let granted = self.pool.reserve(size, reservations.is_empty() && self.backlog() == 0);
+        reservations.extend(granted.then_some((tag, (size, now))));
+        granted
+    }
+
+    /// Returns how much was reserved.
+    fn release(&self, tag: Tag) -> usize {
+        let Some((size, _)) = self.reservations.lock().remove(&tag) else { return 0 };
+        self.pool.bytes.fetch_sub(size, SeqCst);
+        size
     }
 
     pub fn is_empty(&self) -> bool {
@@ -150,7 +198,7 @@ impl Outbox {
             };
             sleep_until(due).await;
             let run = self.take(Instant::now(), RUN_FRAMES);
-            let mut slices: Vec<_> = run.frames.iter().map(|frame| IoSlice::new(frame.bytes())).collect();
+            let mut slices: Vec<_> = run.frames.iter().flat_map(Frame::parts).map(IoSlice::new).collect();
             let mut unwritten = slices.as_mut_slice();
             while !unwritten.is_empty() {
                 match timeout(STALL, writer.write_vectored(unwritten)).await?? {
@@ -172,7 +220,7 @@ impl Outbox {
 
 impl Run<'_> {
     fn bytes(&self) -> usize {
-        self.frames.iter().map(|frame| frame.bytes().len()).sum()
+        self.frames.iter().map(Frame::size).sum()
     }
 }
 
@@ -180,7 +228,7 @@ impl Drop for Run<'_> {
     fn drop(&mut self) {
         let bytes = self.bytes();
         self.outbox.pool.bytes.fetch_sub(bytes, SeqCst);
-        if self.outbox.bytes.fetch_sub(bytes, SeqCst) >= ROOMY_BYTES {
+        if self.outbox.bytes.fetch_sub(bytes, SeqCst) >= ALLOWANCE_BYTES {
             self.outbox.drained.notify_waiters();
         }
     }
@@ -188,12 +236,17 @@ impl Drop for Run<'_> {
 
 impl Drop for Outbox {
     fn drop(&mut self) {
-        self.pool.bytes.fetch_sub(*self.bytes.get_mut(), SeqCst);
+        let reserved: usize = self.reservations.get_mut().values().map(|(size, _)| size).sum();
+        self.pool.bytes.fetch_sub(*self.bytes.get_mut() + reserved, SeqCst);
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use keel_proof::content::Slice;
+    use keel_wire::Message;
+    use keel_wire::reply::Reply;
+
     use super::*;
 
     fn fill(outbox: &Outbox) -> usize {
@@ -212,6 +265,24 @@ mod tests {
         let chunk = Frame::of(&vec![0u8; 1 << 20]).unwrap();
         assert!(Outbox::sharing(&pool).push(chunk, Instant::now()));
         drop(outboxes);
+        assert_eq!(pool.bytes.load(SeqCst), 0);
+    }
+
+    #[test]
+    fn downloads_wait_for_room_and_lose_no_reply() {
+        let (pool, size) = (Arc::<Pool>::default(), 1 << 20);
+        let reply =
+            |tag| Frame::new(&Message::Reply(tag, Reply::Slice(Slice(vec![0; size].into())))).unwrap();
+        let [greedy, modest, hoarder] = [(); 3].map(|()| Outbox::sharing(&pool));
+        pool.limit(16 * size);
+        let tags: Vec<_> =
+            (0..).map(Tag).take_while(|tag| greedy.try_reserve(*tag, size + PROOF_BYTES)).collect();
+        assert_eq!(tags.len(), 12);
+        assert!(modest.try_reserve(Tag(0), size) && !modest.try_reserve(Tag(1), size));
+        fill(&hoarder);
+        assert!(tags.into_iter().all(|tag| greedy.push(reply(tag), Instant::now())));
+        assert!(!greedy.push(reply(Tag(0)), Instant::now()));
+        drop((greedy, modest, hoarder));
         assert_eq!(pool.bytes.load(SeqCst), 0);
     }
 

@@ -70,8 +70,8 @@ impl Dialled {
     }
 
     pub fn send_frame(&self, frame: Frame) -> bool {
-        self.traffic.count(frame.bytes().len());
-        let may_be_large = self.has_replies || frame.bytes().len() >= LARGE_BYTES;
+        self.traffic.count(frame.size());
+        let may_be_large = self.has_replies || frame.size() >= LARGE_BYTES;
         may_be_large.then(|| self.further()).flatten().unwrap_or(&self.strands[0]).send(frame)
     }
 

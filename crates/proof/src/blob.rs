@@ -9,6 +9,9 @@ use bytes::Bytes;
 /// The most that is allocated on a peer's word alone.
 const TRUSTED_BYTES: usize = 64 * 1024;
 
+/// The same for a blob by itself, which may be a slice of a whole chunk.
+const WHOLE_BYTES: usize = 1088 * 1024;
+
 /// Of one among many.
 const LIKELY_BYTES: usize = 1024;
 
@@ -33,10 +36,15 @@ impl Blob {
 fn append_one(reader: &mut impl io::Read, buffer: &mut Vec<u8>) -> io::Result<usize> {
     let length = u32::deserialize_reader(reader)? as usize;
     buffer.reserve(length.min(TRUSTED_BYTES));
+    append(reader, length, buffer).map(|()| length)
+}
+
+/// Borsh would fill the buffer with zeros first, which costs a large chunk as much as the copy.
+fn append(reader: &mut impl io::Read, length: usize, buffer: &mut Vec<u8>) -> io::Result<()> {
     if reader.take(length as u64).read_to_end(buffer)? < length {
         return Err(io::Error::new(io::ErrorKind::InvalidData, "some bytes are cut short"));
     }
-    Ok(length)
+    Ok(())
 }
 
 impl Deref for Blob {
@@ -73,7 +81,9 @@ impl BorshSerialize for Blob {
 
 impl BorshDeserialize for Blob {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
-        Vec::<u8>::deserialize_reader(reader).map(Self::from)
+        let length = u32::deserialize_reader(reader)? as usize;
+        let mut bytes = Vec::with_capacity(length.min(WHOLE_BYTES));
+        append(reader, length, &mut bytes).map(|()| bytes.into())
     }
 }
 

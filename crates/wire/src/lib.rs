@@ -9,6 +9,12 @@ pub mod ring;
 pub mod tree;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use keel_proof::Blob;
+use keel_proof::content::{CHUNK_BYTES, Slice};
+
+use depot::{ToDepot, Transfer};
+use reply::Reply;
+use tree::{ToHolder, ToTree};
 
 /// Changes with any change to these types. Links between different versions are refused.
 pub const VERSION: u16 = 1;
@@ -19,9 +25,9 @@ pub const FRAME_BYTES: usize = 8 * 1024 * 1024;
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Message {
     Ring(ring::ToRing),
-    Tree(tree::ToTree),
-    Depot(depot::ToDepot),
-    Reply(Tag, reply::Reply),
+    Tree(ToTree),
+    Depot(ToDepot),
+    Reply(Tag, Reply),
 }
 
 /// Chosen by a client to match replies to what it asked.
@@ -45,5 +51,23 @@ impl Message {
             Self::Depot(message) => message.lane(),
             Self::Reply(..) => Lane::Batches,
         }
+    }
+
+    /// The chunk in which its encoding ends, if it is of a kind that passes large files on.
+    pub fn trailing_chunk(&self) -> Option<&Blob> {
+        match self {
+            Self::Reply(_, Reply::Slice(Slice(bytes)))
+            | Self::Depot(ToDepot::Member { message: Transfer::Here(bytes), .. }) => Some(bytes),
+            Self::Tree(ToTree::Holder { message: ToHolder::Chunks(_, chunks), .. }) => {
+                chunks.last()?.1.as_ref()
+            }
+            _ => None,
+        }
+    }
+
+    /// For a read of a chunk: its tag, and the most content that the reply can hold.
+    pub fn chunk_asked_for(&self) -> Option<(Tag, usize)> {
+        let Self::Tree(ToTree::ReadChunk { tag, span, .. }) = self else { return None };
+        Some((*tag, span.end.saturating_sub(span.start).min(CHUNK_BYTES) as usize))
     }
 }

@@ -17,7 +17,6 @@ use keel_machine::{Link, Peer};
 use keel_proof::{Directory, PublicKey, ServerId};
 use keel_wire::{Lane, Message};
 use parking_lot::{Mutex, RwLock};
-use tokio::io::AsyncWriteExt;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{Semaphore, oneshot};
 use tokio::time::{sleep, timeout};
@@ -227,8 +226,7 @@ fn welcoming(outbox: Outbox, path: Option<&Path>) -> Outbox {
 
 async fn refuse(mut connection: Connection, refusal: Refusal) -> LinkError {
     let tell = async {
-        connection.write_all(answer(Err(refusal.clone())).bytes()).await?;
-        connection.flush().await?;
+        answer(Err(refusal.clone())).write_to(&mut connection).await?;
         // Closing with bytes unread would reset the connection, and could lose the reason.
         tokio::io::copy(&mut connection, &mut tokio::io::sink()).await
     };

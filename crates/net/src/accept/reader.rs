@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use keel_machine::Peer;
-use keel_wire::FRAME_BYTES;
+use keel_wire::{FRAME_BYTES, Message};
 use tokio::io::AsyncRead;
 use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::timeout;
@@ -41,9 +41,10 @@ impl<'a, S: AsyncRead + Unpin> Reader<'a, S> {
         inbox: &impl Inbox,
         path: Option<&Path>,
     ) -> Result<Infallible, LinkError> {
+        let outbox = matches!(from, Peer::Client(_)).then_some(self.outbox);
         let Some(path) = path else {
             loop {
-                deliver(from, self.next().await?, inbox).await?;
+                deliver(from, self.next().await?, outbox, inbox).await?;
             }
         };
         let (departures, mut arrivals) = path.line();
@@ -61,7 +62,7 @@ impl<'a, S: AsyncRead + Unpin> Reader<'a, S> {
         };
         let arrive = async {
             while let Some(frame) = arrivals.next().await {
-                deliver(from, frame, inbox).await?;
+                deliver(from, frame, outbox, inbox).await?;
             }
             Ok::<_, LinkError>(())
         };
@@ -84,10 +85,18 @@ impl<'a, S: AsyncRead + Unpin> Reader<'a, S> {
     }
 }
 
-async fn deliver(from: Peer, received: Received<'_>, inbox: &impl Inbox) -> Result<(), LinkError> {
+async fn deliver(
+    from: Peer,
+    received: Received<'_>,
+    replies: Option<&Outbox>,
+    inbox: &impl Inbox,
+) -> Result<(), LinkError> {
     let Received { body, _share } = received;
-    let (message, bytes) = (frame::decode(&body)?, body.len());
+    let (message, bytes) = (frame::decode::<Message>(&body)?, body.len());
     drop(body);
+    if let Some((outbox, (tag, content_bytes))) = replies.zip(message.chunk_asked_for()) {
+        outbox.reserve(tag, content_bytes).await;
+    }
     inbox.deliver(from, message, bytes).await;
     // Frames that are already decrypted never wait, so a flood of them would keep other links waiting.
     tokio::task::coop::consume_budget().await;
