@@ -2,6 +2,9 @@
 //!
 //! When the ring is full its oldest pack is deleted. The chunks in it that were read again get a second
 //! chance, at the newest end.
+//!
+//! A chunk's hash was checked before it came here, and its reader checks it again. Against rot in between, a
+//! checksum in memory is enough, and takes a tenth of the time.
 
 use std::collections::{HashMap, VecDeque};
 use std::fs::{self, File};
@@ -10,6 +13,7 @@ use std::io;
 use std::path::PathBuf;
 use std::sync::Arc;
 
+use crc_fast::crc32_iscsi;
 use keel_proof::Blob;
 use keel_proof::content::ChunkId;
 use parking_lot::Mutex;
@@ -43,6 +47,7 @@ struct Contents {
 #[derive(Clone, Copy)]
 struct Entry {
     place: Place,
+    checksum: u32,
     read: bool,
 }
 
@@ -119,7 +124,8 @@ impl Cache {
         let place = writer.append(id, bytes)?;
         writer.flush()?;
         let key = self.hasher.hash_one(id);
-        self.contents.lock().entries.insert(key, Entry { place, read: false });
+        let entry = Entry { place, checksum: crc32_iscsi(bytes), read: false };
+        self.contents.lock().entries.insert(key, entry);
         let pack = ring.packs.back_mut().expect("a writer has its pack");
         pack.keys.push(key);
         pack.charge += (place.end() - u64::from(place.offset)).max(LEAST_CHARGE);
@@ -156,13 +162,14 @@ impl Cache {
     }
 
     fn read_entry(&self, key: u64) -> Option<(ChunkId, Blob)> {
-        let (place, pack) = {
+        let (Entry { place, checksum, .. }, pack) = {
             let contents = &mut *self.contents.lock();
             let entry = contents.entries.get_mut(&key)?;
             entry.read = true;
-            (entry.place, Arc::clone(contents.readers.get(&entry.place.pack)?))
+            (*entry, Arc::clone(contents.readers.get(&entry.place.pack)?))
         };
-        let found = place.read(&pack).ok().flatten();
+        let found =
+            place.read_unchecked(&pack).ok().flatten().filter(|(_, bytes)| crc32_iscsi(bytes) == checksum);
         if found.is_none() {
             self.contents.lock().entries.remove(&key);
         }

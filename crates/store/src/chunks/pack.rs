@@ -3,7 +3,6 @@
 
 use std::fs::File;
 use std::io::{self, BufRead, BufReader, BufWriter, Read, Write};
-use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::sync::Arc;
 
@@ -39,12 +38,16 @@ impl Place {
 
     /// `None` unless the pack holds there a chunk that matches its label.
     pub fn read(self, pack: &File) -> io::Result<Option<(ChunkId, Blob)>> {
-        let mut entry = vec![0; LABEL_BYTES + self.size as usize];
-        match pack.read_exact_at(&mut entry, self.offset.into()) {
+        Ok(self.read_unchecked(pack)?.filter(|(id, bytes)| Hash::of_bytes(bytes) == id.hash))
+    }
+
+    /// The label is checked, and the bytes are not.
+    pub fn read_unchecked(self, pack: &File) -> io::Result<Option<(ChunkId, Blob)>> {
+        let entry = match device::read(pack, self.offset.into(), LABEL_BYTES + self.size as usize) {
             Err(error) if device::is_damage(&error) => return Ok(None),
             read => read?,
-        }
-        let id = intact(&entry).filter(|(_, size)| *size == self.size).map(|(id, _)| id);
+        };
+        let id = labelled(&entry).filter(|(_, size)| *size == self.size).map(|(id, _)| id);
         Ok(id.map(|id| (id, Bytes::from(entry).slice(LABEL_BYTES..).into())))
     }
 }
