@@ -10,7 +10,7 @@ use keel_wire::Message;
 use keel_wire::depot::{Step, ToDepot, Uploader};
 use keel_wire::reply::Declined;
 
-use super::relays::Way;
+use super::relays::{Shape, Way};
 use crate::core::Session;
 use crate::core::errand::{Troubles, Turn};
 use crate::{Error, Trouble};
@@ -25,6 +25,7 @@ pub(super) struct Canvass {
     session: Session,
     pub project: ProjectId,
     pub committee: Arc<Committee>,
+    shape: Shape,
     pub way: Way,
     /// How many have begun.
     pub rounds: u32,
@@ -35,12 +36,13 @@ pub(super) struct Canvass {
 }
 
 impl Canvass {
-    pub fn new(turn: &mut Turn, session: Session, key: &Key) -> Result<Self, Error> {
+    pub fn new(turn: &mut Turn, session: Session, key: &Key, shape: Shape) -> Result<Self, Error> {
         let committee = Arc::clone(turn.knowledge.committee(turn.knowledge.ring_of(key)?));
         Ok(Self {
             session,
             project: key.project,
-            way: plan(turn, &committee, |_| false),
+            shape,
+            way: plan(turn, shape, &committee, |_| false),
             committee,
             rounds: 0,
             wake: turn.now.instant,
@@ -53,7 +55,7 @@ impl Canvass {
     pub fn next_round(&mut self, turn: &mut Turn, passed_over: impl Fn(ServerId) -> bool) {
         if self.rounds > 0 {
             self.committee = Arc::clone(turn.knowledge.committee(self.committee.ring));
-            self.way = plan(turn, &self.committee, passed_over);
+            self.way = plan(turn, self.shape, &self.committee, passed_over);
         }
         self.rounds += 1;
         self.refusers.clear();
@@ -109,7 +111,7 @@ impl Canvass {
     }
 }
 
-fn plan(turn: &mut Turn, committee: &Committee, passed_over: impl Fn(ServerId) -> bool) -> Way {
+fn plan(turn: &mut Turn, shape: Shape, committee: &Committee, passed_over: impl Fn(ServerId) -> bool) -> Way {
     let now = turn.now.instant;
     let is_fit = |turn: &Turn, server| {
         turn.knowledge.is_usable(now, server)
@@ -121,5 +123,5 @@ fn plan(turn: &mut Turn, committee: &Committee, passed_over: impl Fn(ServerId) -
         turn.knowledge.poor_relays.forgive(committee);
     }
     let delay = |from, to| turn.knowledge.directory().delay(from, to);
-    Way::plan(committee, turn.knowledge.site(), delay, |server| is_fit(turn, server))
+    Way::plan(shape, committee, turn.knowledge.site(), delay, |server| is_fit(turn, server))
 }

@@ -14,6 +14,7 @@ use keel_wire::depot;
 use keel_wire::reply::{Declined, Reply};
 
 use super::canvass::Canvass;
+use super::relays::Shape;
 use crate::core::errand::{Errand, Step, Turn};
 use crate::core::{Done, Session};
 use crate::{Error, Trouble};
@@ -41,7 +42,7 @@ impl Claim {
         content: Content,
         bytes: Option<Blob>,
     ) -> Result<Self, Error> {
-        let canvass = Canvass::new(turn, session, key)?;
+        let canvass = Canvass::new(turn, session, key, Shape::Tree)?;
         let (holders, wanting, receipts) = Default::default();
         Ok(Self { canvass, content, bytes, holders, wanting, receipts })
     }

@@ -1,7 +1,6 @@
 //! The way that an upload takes: into the nearest member, and on from member to member.
 //!
-//! Members join the way one by one, each where it is cheapest. A hop costs its own delay, which alone
-//! would cross each ocean once, plus half the delay before it, which keeps the detours short.
+//! Members join the way one by one, each where it is cheapest.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -11,6 +10,15 @@ use keel_proof::{Committee, Member, ServerId, SiteId};
 use keel_wire::depot::Relay;
 
 const PASSED_OVER_FOR: Duration = Duration::from_secs(20);
+
+#[derive(Clone, Copy, Debug)]
+pub(super) enum Shape {
+    /// Soonest, for one chunk. A hop costs its own delay, which alone would cross each ocean once, plus half
+    /// the delay before it, which keeps the detours short.
+    Tree,
+    /// Most bytes a second, for many chunks: no member's uplink carries them twice.
+    Chain,
+}
 
 pub(super) struct Way {
     pub entry: ServerId,
@@ -26,6 +34,7 @@ pub(crate) struct PoorRelays(BTreeMap<ServerId, Instant>);
 impl Way {
     /// Only the members that are `fit` pass chunks on, unless none is.
     pub fn plan(
+        shape: Shape,
         committee: &Committee,
         client: SiteId,
         delay: impl Fn(SiteId, SiteId) -> Duration + Copy,
@@ -37,7 +46,11 @@ impl Way {
         let (mut reached, mut relays) = (vec![(entry, delay(client, entry.site))], Vec::new());
         while !left.is_empty() {
             let senders = reached.iter().filter(|(from, _)| *from == entry || fit(from.server));
-            let hops = senders.flat_map(|&(from, at)| {
+            let passed = match shape {
+                Shape::Tree => 0,
+                Shape::Chain => senders.clone().count() - 1,
+            };
+            let hops = senders.skip(passed).flat_map(|&(from, at)| {
                 let hop = move |(index, to): (usize, &&Member)| {
                     let takes = delay(from.site, to.site);
                     (at / 2 + takes, index, from.server, at + takes)
@@ -103,7 +116,7 @@ mod tests {
         &[146, 150, 90, 150, 150, 150, 0],
     ];
 
-    fn way(client: u16, unfit: &[u32]) -> Way {
+    fn way(shape: Shape, client: u16, unfit: &[u32]) -> Way {
         let member = |id: u16| {
             let key = PublicKey([0; 32]);
             Member { server: ServerId(id.into()), site: SiteId(id), identity: key, voting: key }
@@ -112,31 +125,40 @@ mod tests {
         let delay = |SiteId(a), SiteId(b)| {
             Duration::from_millis(ROUND_TRIPS_MS[usize::from(a.max(b))][usize::from(a.min(b))]) / 2
         };
-        Way::plan(&plan.committee(ClusterId::default()), SiteId(client), delay, |server| {
+        Way::plan(shape, &plan.committee(ClusterId::default()), SiteId(client), delay, |server| {
             !unfit.contains(&server.0)
         })
     }
 
     #[test]
     fn from_every_site_the_bytes_enter_each_other_continent_once() {
-        for client in 0..7 {
-            let way = way(client, &[]);
+        for (shape, client) in (0..7).flat_map(|client| [(Shape::Tree, client), (Shape::Chain, client)]) {
+            let way = way(shape, client, &[]);
             assert_eq!((way.entry, way.relays.len()), (ServerId(client.into()), 6));
             assert_eq!(way.relays.iter().filter(|relay| relay.from.0 / 3 != relay.to.0 / 3).count(), 2);
         }
-        assert_eq!(way(0, &[]).quorum_time, Duration::from_millis(107));
+        assert_eq!(way(Shape::Tree, 0, &[]).quorum_time, Duration::from_millis(107));
+    }
+
+    #[test]
+    fn in_a_chain_each_member_sends_once_but_for_the_unfit() {
+        let senders =
+            |unfit| Vec::from_iter(way(Shape::Chain, 0, unfit).relays.iter().map(|relay| relay.from.0));
+        assert_eq!(senders(&[]), [0, 1, 2, 6, 3, 4]);
+        assert_eq!(senders(&[1, 6]), [0, 0, 2, 2, 3, 4]);
     }
 
     #[test]
     fn an_unfit_member_gets_the_bytes_and_passes_none_on() {
-        let way = way(0, &[0, 3]);
+        let way = way(Shape::Tree, 0, &[0, 3]);
         assert_eq!((way.entry, way.relays.len()), (ServerId(1), 6));
         assert!(way.relays.iter().all(|relay| ![0, 3].contains(&relay.from.0)));
     }
 
     #[test]
     fn only_the_hops_at_which_an_upload_stopped_are_blamed() {
-        let suspects = |late: &[u32]| way(0, &[]).suspects(2, |server| !late.contains(&server.0));
+        let suspects =
+            |late: &[u32]| way(Shape::Tree, 0, &[]).suspects(2, |server| !late.contains(&server.0));
         assert_eq!(suspects(&[3, 4, 5]), [ServerId(3)]);
         assert_eq!(suspects(&[0, 1, 2, 3, 4, 5, 6]), [ServerId(0)]);
         assert!(suspects(&[4, 5]).contains(&ServerId(3)));

@@ -14,6 +14,7 @@ use keel_wire::depot;
 use keel_wire::reply::{Declined, Reply};
 
 use super::canvass::Canvass;
+use super::relays::Shape;
 use crate::Error;
 use crate::core::errand::{Errand, Step, Turn};
 use crate::core::{Done, Session};
@@ -45,7 +46,7 @@ enum Stage {
 
 impl Stock {
     pub fn new(turn: &mut Turn, session: Session, key: &Key, chunk: Chunk) -> Result<Self, Error> {
-        let canvass = Canvass::new(turn, session, key)?;
+        let canvass = Canvass::new(turn, session, key, Shape::Chain)?;
         let (holders, behind) = Default::default();
         Ok(Self { canvass, chunk, stage: Stage::Offered, holders, behind, waiting: false, overdue: 0 })
     }
