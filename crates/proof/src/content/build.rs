@@ -1,6 +1,6 @@
 //! Cutting a stream of bytes into chunks, in bounded memory and without knowing its length.
 
-use bytes::{Bytes, BytesMut};
+use bytes::Bytes;
 use fastcdc::v2020::FastCDC;
 
 use super::index::Indexer;
@@ -14,7 +14,7 @@ const MIN_BYTES: usize = MAX_BYTES / 4;
 /// The same bytes make the same chunks, however they are pushed. Children come out before parents.
 #[derive(Default)]
 pub struct Builder {
-    uncut: BytesMut,
+    uncut: Vec<u8>,
     indexer: Indexer,
 }
 
@@ -31,14 +31,17 @@ pub fn split(file: Blob) -> (Content, Vec<Chunk>) {
 impl Builder {
     pub fn push(&mut self, bytes: &[u8], out: &mut Vec<Chunk>) {
         self.uncut.extend_from_slice(bytes);
-        while self.uncut.len() > MAX_BYTES {
-            let data = self.uncut.split_to(boundary(&self.uncut));
-            emit(data.freeze(), &mut self.indexer, out);
+        let mut rest = &self.uncut[..];
+        while rest.len() > MAX_BYTES {
+            // A copy, since a chunk that shared the buffer would keep twice its size alive.
+            let data = rest.split_off(..boundary(rest)).expect("a boundary is within the bytes");
+            emit(Bytes::copy_from_slice(data), &mut self.indexer, out);
         }
+        self.uncut.drain(..self.uncut.len() - rest.len());
     }
 
     pub fn finish(mut self, out: &mut Vec<Chunk>) -> Content {
-        emit(self.uncut.freeze(), &mut self.indexer, out);
+        emit(self.uncut.into(), &mut self.indexer, out);
         self.indexer.finish(out)
     }
 }

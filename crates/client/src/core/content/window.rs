@@ -7,8 +7,8 @@ const MIB: u64 = 1024 * 1024;
 const NARROWEST: u64 = 2 * MIB;
 const FIRST: u64 = 8 * MIB;
 
-/// It carries 400 MB/s over 150 ms, and bounds a transfer's memory.
-const WIDEST: u64 = 60 * MIB;
+/// It carries 280 MB/s down a chain and back in 300 ms, and bounds a transfer's memory.
+const WIDEST: u64 = 80 * MIB;
 
 /// A chunk that takes longer than this was mostly queueing.
 const PROMPT: Duration = Duration::from_millis(1500);
