@@ -1,8 +1,7 @@
 //! Getting chunks from the other members.
 //!
 //! - A chunk is asked of one member at a time, and of the next if that one lacks it, lies or is silent.
-//! - Each member is asked for a window of chunks, which widens while they come promptly. That is all
-//!   the flow control there is: no queue between two members holds more than one window.
+//! - Each member is asked for a [`Window`] of chunks. That is all the flow control there is.
 //! - After two rounds of the members a chunk is no longer wanted, which tells whoever wanted it.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -13,16 +12,12 @@ use keel_proof::content::ChunkId;
 use keel_proof::{Blob, RingId, ServerId};
 use keel_wire::depot::Transfer;
 
+use crate::window::Window;
 use crate::yard::transfer;
 
 const MAX_WANTS: usize = 32 * 1024;
 const ROUNDS: usize = 2;
 const BETWEEN_ROUNDS: Duration = Duration::from_millis(300);
-
-/// In chunks. The widest carries about 250 MB/s over a round trip of 150 ms.
-const NARROWEST: usize = 4;
-const FIRST_WINDOW: usize = 16;
-const WIDEST: usize = 64;
 
 /// A member that delivers nothing for this long, and two round trips, is silent.
 const SILENCE: Duration = Duration::from_secs(2);
@@ -54,7 +49,7 @@ struct Want {
 
 struct Source {
     round_trip: Duration,
-    window: usize,
+    window: Window,
     queued: VecDeque<ChunkId>,
     asked: BTreeMap<ChunkId, Instant>,
     /// Its last delivery, or when it was first asked after being idle.
@@ -71,7 +66,7 @@ impl Want {
 impl Source {
     fn new(round_trip: Duration) -> Self {
         let (never, queued, asked) = (Instant::default(), VecDeque::new(), BTreeMap::new());
-        Self { round_trip, window: FIRST_WINDOW, queued, asked, heard: never, shunned_until: never }
+        Self { round_trip, window: Window::default(), queued, asked, heard: never, shunned_until: never }
     }
 
     fn silent_at(&self) -> Instant {
@@ -118,11 +113,16 @@ impl Fetcher {
         want.map(|want| want.promised.insert(to)).is_some()
     }
 
+    pub fn on_coming(&mut self, now: Instant, from: ServerId, chunk: ChunkId) {
+        let Some(source) = self.sources.get_mut(&from) else { return };
+        let Some(asked) = source.asked.get(&chunk) else { return };
+        source.window.on_echo(now, now.since(*asked));
+    }
+
     pub fn delivered(&mut self, now: Instant, from: ServerId, chunk: ChunkId) {
         let Some(source) = self.sources.get_mut(&from) else { return };
         let Some(asked) = source.asked.get(&chunk) else { return };
-        let window = if now.since(*asked) < SILENCE / 2 { source.window + 1 } else { source.window - 1 };
-        source.window = window.clamp(NARROWEST, WIDEST);
+        source.window.on_chunk(now.since(*asked), source.asked.len());
         source.heard = now;
     }
 
@@ -149,7 +149,7 @@ impl Fetcher {
     pub fn shun(&mut self, now: Instant, server: ServerId, out: &mut Vec<Action>) {
         let Some(source) = self.sources.get_mut(&server) else { return };
         source.shunned_until = now + SHUNNED_FOR;
-        source.window = NARROWEST;
+        source.window.close();
         let owed = std::mem::take(&mut source.asked).into_keys().chain(std::mem::take(&mut source.queued));
         owed.for_each(|chunk| self.try_next(now, chunk, out));
     }
@@ -179,7 +179,7 @@ impl Fetcher {
             if source.asked.is_empty() {
                 source.heard = now;
             }
-            while source.asked.len() < source.window
+            while source.asked.len() < source.window.chunks()
                 && let Some(chunk) = source.queued.pop_front()
             {
                 let want = &self.wants[&chunk];

@@ -24,6 +24,7 @@ mod intake;
 mod scrub;
 mod seats;
 mod shelf;
+mod window;
 mod yard;
 
 use std::num::NonZero;

@@ -94,6 +94,7 @@ impl Yard {
             _ if !self.seats.may_fetch(from, ring, chunk.project) => {}
             Transfer::Push { .. } if !self.seats.shares(from, ring, chunk.project) => {}
             Transfer::Lack => self.fetcher.refused(now, from, chunk, out),
+            Transfer::Coming => self.fetcher.on_coming(now, from, chunk),
             Transfer::Here(bytes) | Transfer::Push { bytes, .. } if !is_genuine(chunk, &bytes) => {
                 let (peer, why) = (Peer::Server(from), Invalid::Content);
                 out.push(Action::Notice(Notice::Misbehaved { peer, why }));
@@ -124,9 +125,11 @@ impl Yard {
         out: &mut Vec<Action>,
     ) {
         let listed = self.shelf.kept(&chunk).is_some();
-        if let Some(bytes) = self.shelf.read(&chunk) {
-            out.push(transfer(to, ring, chunk, Transfer::Here(bytes)));
-        } else if !(wait && self.fetcher.promise(chunk, to)) {
+        let bytes = self.shelf.read(&chunk);
+        if bytes.is_some() || wait && self.fetcher.promise(chunk, to) {
+            out.push(transfer(to, ring, chunk, Transfer::Coming));
+            out.extend(bytes.map(|bytes| transfer(to, ring, chunk, Transfer::Here(bytes))));
+        } else {
             out.push(transfer(to, ring, chunk, Transfer::Lack));
             if listed {
                 self.mend(now, ring, chunk);

@@ -40,7 +40,7 @@ pub enum Step {
     /// that member if it will, and tell of each as it arrives.
     Offer { hashes: Vec<Hash>, source: Option<ServerId> },
     /// Keep this chunk, and push it along these relays. Answered by `Stock`.
-    Put { bytes: Blob, relays: Vec<Relay> },
+    Put { relays: Vec<Relay>, bytes: Blob },
     /// Answered by a receipt, once every chunk has arrived and is synced.
     Claim { content: Content, source: Option<ServerId> },
 }
@@ -65,6 +65,8 @@ pub enum Transfer {
     },
     Here(Blob),
     Lack,
+    /// The chunk follows. This goes at once and on the small messages' lane, so it shows how long they queue.
+    Coming,
 }
 
 /// One byte of a chunk of a kept version.

@@ -12,7 +12,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use keel_proof::Blob;
 use keel_proof::content::{CHUNK_BYTES, Slice};
 
-use depot::{ToDepot, Transfer};
+use depot::{Step, ToDepot, Transfer};
 use reply::Reply;
 use tree::{ToHolder, ToTree};
 
@@ -57,6 +57,7 @@ impl Message {
     pub fn trailing_chunk(&self) -> Option<&Blob> {
         match self {
             Self::Reply(_, Reply::Slice(Slice(bytes)))
+            | Self::Depot(ToDepot::Upload(_, Step::Put { bytes, .. }))
             | Self::Depot(ToDepot::Member { message: Transfer::Here(bytes), .. }) => Some(bytes),
             Self::Tree(ToTree::Holder { message: ToHolder::Chunks(_, chunks), .. }) => {
                 chunks.last()?.1.as_ref()

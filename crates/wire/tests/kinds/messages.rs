@@ -122,6 +122,7 @@ fn to_depot(pins: &mut Pins) {
         Transfer::Want { wait: true },
         Transfer::Here(blob()),
         Transfer::Lack,
+        Transfer::Coming,
     ]);
     pins.variants([Response::Slice(Slice(blob())), Response::Lack(HEIGHT), Response::NotYet]);
 }

@@ -1,0 +1,112 @@
+//! How many chunks one member is asked for at a time: enough to fill the path, and too few to queue on it.
+//!
+//! TCP fills the buffer at a path's narrowest link, and votes then wait in that buffer, whatever connection
+//! they are on. So each request is echoed on the small messages' lane, and the window gives way when the
+//! echoes run late, as LEDBAT's does. A member that delays its echoes slows only what it sends itself.
+
+use std::time::Duration;
+
+use keel_machine::Instant;
+
+/// In chunks. The widest carries about 500 MB/s over a round trip of 150 ms.
+const NARROWEST: usize = 6;
+const FIRST: usize = 12;
+const WIDEST: usize = 128;
+
+/// The width is counted in parts of a chunk.
+const PARTS: usize = 16;
+
+/// The queue that votes may be made to wait in.
+const TOLERATED: Duration = Duration::from_millis(15);
+
+/// One late echo may have met a busy thread. This many in a row have met a queue.
+const LATE_IN_A_ROW: u32 = 3;
+
+/// A chunk that takes longer than this will soon look lost.
+const PROMPT: Duration = Duration::from_secs(1);
+
+/// A path may change, so its quickest echo is remembered for one or two such periods.
+const PERIOD: Duration = Duration::from_secs(60);
+
+pub struct Window {
+    parts: usize,
+    /// Below this it doubles each round trip, and above it grows by an eighth.
+    careful_from: usize,
+    late_echoes: u32,
+    /// In this period and the last.
+    quickest: [Duration; 2],
+    period_ends: Instant,
+}
+
+impl Default for Window {
+    fn default() -> Self {
+        Self {
+            parts: FIRST * PARTS,
+            careful_from: WIDEST * PARTS,
+            late_echoes: 0,
+            quickest: [Duration::MAX; 2],
+            period_ends: Instant::default(),
+        }
+    }
+}
+
+impl Window {
+    pub fn chunks(&self) -> usize {
+        self.parts / PARTS
+    }
+
+    pub fn on_echo(&mut self, now: Instant, took: Duration) {
+        if now >= self.period_ends {
+            (self.quickest, self.period_ends) = ([Duration::MAX, self.quickest[0]], now + PERIOD);
+        }
+        self.quickest[0] = self.quickest[0].min(took);
+        let queued = took - self.quickest[0].min(self.quickest[1]);
+        self.late_echoes = if queued > TOLERATED { self.late_echoes.saturating_add(1) } else { 0 };
+        if self.late_echoes >= LATE_IN_A_ROW {
+            self.resize(self.parts - PARTS / 4);
+            self.careful_from = self.parts;
+        }
+    }
+
+    /// A window that is not in use has not shown that the path can take more.
+    pub fn on_chunk(&mut self, took: Duration, under_way: usize) {
+        if took >= PROMPT {
+            self.resize(self.parts - PARTS);
+        } else if self.late_echoes < LATE_IN_A_ROW && 2 * under_way > self.chunks() {
+            self.resize(self.parts + if self.parts < self.careful_from { PARTS } else { PARTS / 8 });
+        }
+    }
+
+    pub fn close(&mut self) {
+        self.resize(0);
+    }
+
+    fn resize(&mut self, parts: usize) {
+        self.parts = parts.clamp(NARROWEST * PARTS, WIDEST * PARTS);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn it_settles_at_what_the_path_holds() {
+        for (round_trip_ms, chunk_ms) in [(36, 3), (92, 2), (150, 6)] {
+            let (mut window, mut now) = (Window::default(), Instant::default());
+            for round in 0..100 {
+                let chunks = window.chunks();
+                let took = Duration::from_millis(round_trip_ms.max(chunks as u64 * chunk_ms));
+                if round > 10 {
+                    assert!(took <= Duration::from_millis(round_trip_ms) * 8 / 7 + 2 * TOLERATED);
+                    assert!(chunks as u64 * chunk_ms >= round_trip_ms * 3 / 4);
+                }
+                now = now + took;
+                for _ in 0..chunks {
+                    window.on_echo(now, took);
+                    window.on_chunk(took, window.chunks());
+                }
+            }
+        }
+    }
+}
