@@ -55,6 +55,8 @@ struct Source {
     /// Its last delivery, or when it was first asked after being idle.
     heard: Instant,
     shunned_until: Instant,
+    /// A member that was only held up is forgiven when it delivers again, but not over and over.
+    forgivable_from: Instant,
 }
 
 impl Want {
@@ -66,7 +68,15 @@ impl Want {
 impl Source {
     fn new(round_trip: Duration) -> Self {
         let (never, queued, asked) = (Instant::default(), VecDeque::new(), BTreeMap::new());
-        Self { round_trip, window: Window::default(), queued, asked, heard: never, shunned_until: never }
+        Self {
+            round_trip,
+            window: Window::default(),
+            queued,
+            asked,
+            heard: never,
+            shunned_until: never,
+            forgivable_from: never,
+        }
     }
 
     fn silent_at(&self) -> Instant {
@@ -99,7 +109,10 @@ impl Fetcher {
             self.sources.entry(*server).or_insert_with(|| Source::new(*round_trip));
         }
         let mut sources: Vec<_> = sources.into_iter().map(|(server, _)| server).collect();
-        sources.sort_by_key(|server| self.sources[server].shunned_until > at);
+        let is_shunned = |server: &ServerId| self.sources[server].shunned_until > at;
+        // Waiting for any other than the source that was planned could close a circle of members that wait.
+        let relayed = relayed && !is_shunned(&sources[0]);
+        sources.sort_by_key(is_shunned);
         let promised = BTreeSet::new();
         self.wants
             .insert(chunk, Want { ring, sources, failures: 0, relayed, promised, rests_until: Some(at) });
@@ -121,6 +134,9 @@ impl Fetcher {
 
     pub fn delivered(&mut self, now: Instant, from: ServerId, chunk: ChunkId) {
         let Some(source) = self.sources.get_mut(&from) else { return };
+        if source.forgivable_from <= now && now < source.shunned_until {
+            (source.shunned_until, source.forgivable_from) = (now, now + SHUNNED_FOR);
+        }
         let Some(asked) = source.asked.get(&chunk) else { return };
         source.window.on_chunk(now.since(*asked), source.asked.len());
         source.heard = now;

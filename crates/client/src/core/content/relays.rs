@@ -73,13 +73,15 @@ impl Way {
     }
 
     /// Who may be to blame, when the members that are not `prompt` were late. The entry member is
-    /// the cheapest way in, so it keeps its place unless it is late itself, or more than f fail behind it.
+    /// the cheapest way in, so it keeps its place unless it is late itself, or its hops fail: all, or more than f.
     pub fn suspects(&self, faults: usize, prompt: impl Fn(ServerId) -> bool) -> Vec<ServerId> {
         if !prompt(self.entry) {
             return vec![self.entry];
         }
         let broken = || self.relays.iter().filter(|relay| prompt(relay.from) && !prompt(relay.to));
-        let spared = broken().filter(|relay| relay.from == self.entry).count() <= faults;
+        let is_first_hop = |relay: &&Relay| relay.from == self.entry;
+        let failed = broken().filter(is_first_hop).count();
+        let spared = failed <= faults && failed < self.relays.iter().filter(is_first_hop).count();
         let ends = broken().flat_map(|relay| [relay.from, relay.to]);
         ends.filter(|server| !spared || *server != self.entry).collect()
     }
@@ -163,5 +165,6 @@ mod tests {
         assert_eq!(suspects(&[0, 1, 2, 3, 4, 5, 6]), [ServerId(0)]);
         assert!(suspects(&[4, 5]).contains(&ServerId(3)));
         assert!(suspects(&[1, 2, 3, 4, 5, 6]).contains(&ServerId(0)));
+        assert_eq!(way(Shape::Chain, 0, &[]).suspects(2, |server| server.0 == 0), [ServerId(0), ServerId(1)]);
     }
 }
