@@ -33,8 +33,8 @@ use keel_wire::tree::Span;
 use keel_wire::{Message, Tag};
 
 use crate::{Certified, Error};
-pub use content::Window;
 use content::{Claim, Fetch, Save, Stock};
+pub use content::{Window, Windows};
 use errand::{Errand, Step, Turn};
 use gate::AtTheGate;
 pub use knowledge::Knowledge;

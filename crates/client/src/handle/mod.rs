@@ -22,7 +22,7 @@ use keel_proof::{
 use tokio::sync::Notify;
 
 use crate::Error;
-use crate::core::{Core, Done, Operation, Session};
+use crate::core::{Core, Done, Operation, Session, Windows};
 use crate::driver::Driver;
 pub(crate) use catalog::Records;
 use confirmation::Confirmation;
@@ -43,6 +43,7 @@ struct Shared {
     visitor: Session,
     records: Mutex<Records>,
     confirmation: Confirmation,
+    windows: Windows,
     next_nonce: AtomicU64,
     kept_warm: AtomicBool,
 }
@@ -69,6 +70,7 @@ impl Client {
             visitor,
             records: Mutex::default(),
             confirmation: Confirmation::default(),
+            windows: Windows::default(),
             next_nonce: AtomicU64::new(u64::from_le_bytes(first_nonce)),
             kept_warm: AtomicBool::new(false),
         });

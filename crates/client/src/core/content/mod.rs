@@ -18,4 +18,4 @@ pub(super) use fetch::Fetch;
 pub(super) use relays::PoorRelays;
 pub(super) use save::Save;
 pub(super) use stock::Stock;
-pub use window::Window;
+pub use window::{Window, Windows};

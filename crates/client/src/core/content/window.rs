@@ -1,13 +1,14 @@
 //! How many bytes of a transfer may be under way: enough to fill a long path, and few enough on a slow
 //! one that no chunk waits until it looks lost.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 const MIB: u64 = 1024 * 1024;
 const NARROWEST: u64 = 2 * MIB;
 const FIRST: u64 = 8 * MIB;
 
-/// It carries 280 MB/s down a chain and back in 300 ms, and bounds a transfer's memory.
+/// It carries 280 MB/s down a chain and back in 300 ms, and bounds the memory of a client's transfers.
 const WIDEST: u64 = 80 * MIB;
 
 /// A chunk that takes longer than this was mostly queueing.
@@ -19,18 +20,30 @@ const NEAR: Duration = Duration::from_millis(25);
 /// The least that a chunk counts for, so that a file of tiny chunks is not all asked for at once.
 const LIGHTEST: u64 = 128 * 1024;
 
-pub struct Window {
+/// One client's windows. Those that have grown divide the widest between them.
+#[derive(Default)]
+pub struct Windows(Arc<()>);
+
+pub struct Window<'a> {
+    among: &'a Windows,
+    /// Counts it among those that have grown.
+    share: Option<Arc<()>>,
     width: u64,
     under_way: u64,
 }
 
-impl Default for Window {
-    fn default() -> Self {
-        Self { width: FIRST, under_way: 0 }
+impl Windows {
+    pub fn open(&self) -> Window<'_> {
+        Window { among: self, share: None, width: FIRST, under_way: 0 }
+    }
+
+    fn widest(&self) -> u64 {
+        let grown = Arc::strong_count(&self.0) as u64 - 1;
+        FIRST.max(WIDEST / grown.max(1))
     }
 }
 
-impl Window {
+impl Window<'_> {
     pub fn has_room(&self) -> bool {
         self.under_way < self.width
     }
@@ -51,7 +64,8 @@ impl Window {
         } else {
             self.width + bytes
         };
-        self.width = width.clamp(NARROWEST, WIDEST);
+        self.share = (width > FIRST && self.under_way >= FIRST / 2).then(|| Arc::clone(&self.among.0));
+        self.width = width.clamp(NARROWEST, self.among.widest());
     }
 }
 
@@ -59,17 +73,32 @@ impl Window {
 mod tests {
     use super::*;
 
+    /// Its width after many chunks, which take these times in turn.
+    fn after(window: &mut Window, waits_ms: &[u64]) -> u64 {
+        for wait in waits_ms.iter().cycle().take(1000) {
+            while window.has_room() {
+                window.begin(MIB);
+            }
+            window.end(MIB, Duration::from_millis(*wait));
+        }
+        window.width
+    }
+
     #[test]
     fn it_is_wide_only_while_some_chunks_come_from_afar() {
-        let mut window = Window::default();
-        let mut after = |waits_ms: &[u64]| {
-            for wait in waits_ms.iter().cycle().take(1000) {
-                window.begin(MIB);
-                window.end(MIB, Duration::from_millis(*wait));
-            }
-            window.width
-        };
-        let widths = [after(&[2]), after(&[2, 2, 2, 150]), after(&[2]), after(&[3000]), after(&[2])];
+        let windows = Windows::default();
+        let mut window = windows.open();
+        let widths = [&[2][..], &[2, 2, 2, 150], &[2], &[3000], &[2]].map(|waits| after(&mut window, waits));
         assert_eq!(widths, [FIRST, WIDEST, FIRST, NARROWEST, FIRST]);
+    }
+
+    #[test]
+    fn two_transfers_take_no_more_than_one() {
+        let windows = Windows::default();
+        let (mut one, mut other) = (windows.open(), windows.open());
+        assert_eq!(after(&mut one, &[150]), WIDEST);
+        assert_eq!(after(&mut other, &[150]) + after(&mut one, &[150]), WIDEST);
+        drop(other);
+        assert_eq!(after(&mut one, &[150]), WIDEST);
     }
 }

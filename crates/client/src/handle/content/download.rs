@@ -15,7 +15,7 @@ use keel_proof::{Blob, Hash, Key};
 use tokio::io::{AsyncWrite, AsyncWriteExt};
 use tokio::sync::mpsc;
 
-use crate::core::{Done, Operation, Window};
+use crate::core::{Done, Operation};
 use crate::handle::reads::READ_PATIENCE;
 use crate::{Error, User, WHOLE};
 
@@ -110,7 +110,7 @@ impl User {
         mut sink: impl AsyncWrite + Unpin,
     ) -> Result<(), Error> {
         let unwritable = || Error::io("cannot write what was read");
-        let (mut window, mut under_way) = (Window::default(), FuturesOrdered::new());
+        let (mut window, mut under_way) = (self.client.0.windows.open(), FuturesOrdered::new());
         loop {
             tokio::select! {
                 biased;

@@ -16,7 +16,7 @@ use keel_proof::{Blob, Condition, Key, Metadata, Op, Receipt, Refusal, Right};
 use keel_wire::reply::Declined;
 use tokio::io::{AsyncRead, AsyncReadExt};
 
-use crate::core::{Done, Operation, Window};
+use crate::core::{Done, Operation};
 use crate::handle::updates::UPDATE_PATIENCE;
 use crate::{Error, Prepared, Recency, Trouble, User, WHOLE};
 
@@ -111,7 +111,7 @@ impl User {
         mut buffer: Vec<u8>,
         mut source: impl AsyncRead + Unpin,
     ) -> Result<Content, Error> {
-        let (mut builder, mut window) = (Builder::default(), Window::default());
+        let (mut builder, mut window) = (Builder::default(), self.client.0.windows.open());
         let (mut chunks, mut under_way) = (Vec::new(), FuturesUnordered::new());
         loop {
             builder.push(&buffer, &mut chunks);
