@@ -309,3 +309,18 @@ fn full_members_decline_content_and_keep_voting() {
     assert!(matches!(delete.outcome(), Some(Outcome::Saved(_))));
     assert_eq!(sim.check(), Ok(()));
 }
+
+#[test]
+fn small_content_goes_past_a_full_leader_and_is_declined_once_all_are_full() {
+    let mut sim = cluster(Shape::tolerating(1));
+    sim.fill_disk(HOME);
+    save(&mut sim, &noise(0, 4096));
+    sim.shape.primaries().into_iter().for_each(|server| sim.fill_disk(server));
+    let call = begin_save(&mut sim, &noise(1, 4096));
+    let ended = &sim.wait(call).ended;
+    assert!(
+        matches!(ended, Some((_, Err(error))) if error.to_string().contains("out of disk space")),
+        "{ended:?}"
+    );
+    assert_eq!(sim.check(), Ok(()));
+}

@@ -30,7 +30,7 @@ impl Seat {
         {
             self.send_on(step, &waiter);
         } else if self.wait(step, request, waiter)
-            && let Err(declined) = self.take_in(step, request, update, false)
+            && let Err(declined) = self.take_from_client(step, request, update)
         {
             step.reply(link, asker.tag, Reply::Declined(declined));
         }
@@ -74,6 +74,21 @@ impl Seat {
 
     pub(super) fn is_decided(&self, request: &RequestKey) -> bool {
         matches!(self.chain.last().state.outcome(request), Ok(Some(_)))
+    }
+
+    /// A full member takes content only on the word of one that is not. If all are full, none then times the
+    /// leader on a request that it must refuse.
+    fn take_from_client(
+        &mut self,
+        step: &mut Step,
+        request: RequestKey,
+        update: Update,
+    ) -> Result<(), Declined> {
+        let is_news = self.term.leader() != self.me && self.pool.get(&request).is_none();
+        if is_news && !update.content.is_empty() && step.context.disk.nearly_full() {
+            return Err(Declined::Full);
+        }
+        self.take_in(step, request, update, false)
     }
 
     /// `vouched` says that another member counts it within a guaranteed share.
