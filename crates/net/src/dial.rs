@@ -155,6 +155,7 @@ impl Task {
 
     async fn connect(self: &Arc<Self>) -> Result<Infallible, LinkError> {
         let stream = timeout(CONNECT, socket::connect(&self.address)).await??;
+        let _counted = self.meter.count_connection();
         socket::suit_to(self.lane, &stream);
         let mut stream = timeout(HANDSHAKE, self.connector.connect(tls::any_name(), stream)).await??;
         self.hello.write_to(&mut stream).await?;

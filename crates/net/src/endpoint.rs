@@ -20,12 +20,16 @@ pub struct Endpoint {
     meter: Arc<Meter>,
 }
 
-/// Counts the bytes of frames, without what TLS and TCP add.
+/// Counts the open connections, and the bytes of frames without what TLS and TCP add.
 #[derive(Debug, Default)]
 pub struct Meter {
     sent: AtomicU64,
     received: AtomicU64,
+    connections: AtomicU64,
 }
+
+/// A connection is counted for as long as this lives.
+pub(crate) struct Counted<'a>(&'a Meter);
 
 impl Endpoint {
     /// Any key will do. Servers know a user by a pass, not by the link.
@@ -67,12 +71,28 @@ impl Meter {
         self.received.load(Relaxed)
     }
 
+    /// Dialled and accepted alike.
+    pub fn connections(&self) -> u64 {
+        self.connections.load(Relaxed)
+    }
+
+    pub(crate) fn count_connection(&self) -> Counted<'_> {
+        self.connections.fetch_add(1, Relaxed);
+        Counted(self)
+    }
+
     pub(crate) fn count_sent(&self, bytes: usize) {
         self.sent.fetch_add(bytes as u64, Relaxed);
     }
 
     pub(crate) fn count_received(&self, body: &[u8]) {
         self.received.fetch_add((HEADER_BYTES + body.len()) as u64, Relaxed);
+    }
+}
+
+impl Drop for Counted<'_> {
+    fn drop(&mut self) {
+        self.0.connections.fetch_sub(1, Relaxed);
     }
 }
 

@@ -28,6 +28,7 @@ impl Counters {
         counts.insert("bytes_sent".into(), self.network.meter().sent());
         counts.insert("bytes_received".into(), self.network.meter().received());
         counts.insert("clients".into(), self.network.clients() as u64);
+        counts.insert("connections".into(), self.network.meter().connections());
         counts
     }
 

@@ -126,7 +126,10 @@ impl Insider {
     /// Samples fall on the half seconds of the run's clock, so that none straddles its start.
     fn keep_telling(&self, counters: &Counters) {
         let clock = self.clock.wait();
-        let usage = || Usage::now(counters.snapshot().get("bytes_sent").copied().unwrap_or(0));
+        let usage = || {
+            let counts = counters.snapshot();
+            Usage::now(counts["bytes_sent"], counts["connections"])
+        };
         let news = |(fault, tally, told): &mut (usize, Tally, u64)| {
             let acted = tally.acted();
             (*fault, acted - std::mem::replace(told, acted))

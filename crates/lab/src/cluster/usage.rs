@@ -9,19 +9,28 @@ use crate::formats::run_info::Resources;
 pub struct Usage {
     cpu_s: f64,
     memory_bytes: u64,
+    threads: u64,
+    connections: u64,
     sent_bytes: u64,
 }
 
 impl Usage {
-    pub fn now(sent_bytes: u64) -> Self {
+    pub fn now(sent_bytes: u64, connections: u64) -> Self {
         let cpu = clock_gettime(ClockId::ProcessCPUTime);
-        let statm = std::fs::read_to_string("/proc/self/statm").unwrap_or_default();
-        let pages: u64 = statm.split(' ').nth(1).and_then(|resident| resident.parse().ok()).unwrap_or(0);
-        let memory_bytes = pages * rustix::param::page_size() as u64;
-        Self { cpu_s: cpu.tv_sec as f64 + cpu.tv_nsec as f64 / 1e9, memory_bytes, sent_bytes }
+        let status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();
+        let figure = |label: &str| -> Option<u64> {
+            status.lines().find_map(|line| line.strip_prefix(label))?.split_whitespace().next()?.parse().ok()
+        };
+        Self {
+            cpu_s: cpu.tv_sec as f64 + cpu.tv_nsec as f64 / 1e9,
+            memory_bytes: 1024 * figure("VmRSS:").unwrap_or(0),
+            threads: figure("Threads:").unwrap_or(0),
+            connections,
+            sent_bytes,
+        }
     }
 
-    /// Memory is the present figure.
+    /// Memory, threads and connections are the present figures.
     pub fn since(self, earlier: Self) -> Self {
         Self { cpu_s: self.cpu_s - earlier.cpu_s, sent_bytes: self.sent_bytes - earlier.sent_bytes, ..self }
     }
@@ -30,6 +39,8 @@ impl Usage {
         total.cpu_s += self.cpu_s;
         total.sent_bytes += self.sent_bytes;
         total.peak_memory_bytes = total.peak_memory_bytes.max(self.memory_bytes);
+        total.peak_threads = total.peak_threads.max(self.threads);
+        total.peak_connections = total.peak_connections.max(self.connections);
     }
 }
 

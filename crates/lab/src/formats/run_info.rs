@@ -88,6 +88,8 @@ pub struct Resources {
     pub role: String,
     pub cpu_s: f64,
     pub peak_memory_bytes: u64,
+    pub peak_threads: u64,
+    pub peak_connections: u64,
     /// The size of its folder at the end.
     pub disk_bytes: u64,
     pub sent_bytes: u64,

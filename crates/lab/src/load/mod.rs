@@ -136,7 +136,8 @@ fn hand_out(plan: &Plan, mut schedule: Schedule, labs: &Shifts, clock: Clock) {
 async fn measure(plan: &Plan, meters: &[Arc<Meter>], clock: Clock) -> Resources {
     let name = plan.setup.hosts[plan.setup.me].name.clone();
     let mut total = Resources { name, role: "clients".into(), ..Resources::default() };
-    let usage = || Usage::now(meters.iter().map(|meter| meter.sent()).sum());
+    let sum = |read: fn(&Meter) -> u64| meters.iter().map(|meter| read(meter)).sum();
+    let usage = || Usage::now(sum(Meter::sent), sum(Meter::connections));
     clock.reach(0).await;
     let mut before = usage();
     while clock.now() < plan.duration_us() {

@@ -52,8 +52,11 @@ pub(super) struct Cost {
     pub cores: f64,
     pub most_cores: f64,
     pub most_memory_bytes: u64,
+    pub most_threads: u64,
+    pub most_connections: u64,
     pub disk_bytes: u64,
     pub sent_bytes_per_s: f64,
+    pub most_sent_bytes_per_s: f64,
 }
 
 impl Conditions {
@@ -113,6 +116,9 @@ fn costs(info: &RunInfo) -> BTreeMap<String, Cost> {
         cost.cores += used.cpu_s / duration_s;
         cost.most_cores = cost.most_cores.max(used.cpu_s / duration_s);
         cost.most_memory_bytes = cost.most_memory_bytes.max(used.peak_memory_bytes);
+        cost.most_threads = cost.most_threads.max(used.peak_threads);
+        cost.most_connections = cost.most_connections.max(used.peak_connections);
+        cost.most_sent_bytes_per_s = cost.most_sent_bytes_per_s.max(used.sent_bytes as f64 / duration_s);
         cost.disk_bytes += used.disk_bytes;
         cost.sent_bytes_per_s += used.sent_bytes as f64 / duration_s;
     }

@@ -229,13 +229,14 @@ fn costs(report: &Report) -> Table {
             cores(cost.cores),
             cores(cost.most_cores),
             memory,
+            cost.most_connections,
             disk,
             megabytes(cost.sent_bytes_per_s)
         ]
     });
     table(
         "Costs",
-        &["", "processes", "cores in all", "busiest", "largest, MB", "disk, MB", "sent, MB/s"],
+        &["", "processes", "cores in all", "busiest", "largest, MB", "most links", "disk, MB", "sent, MB/s"],
         rows,
     )
 }

@@ -113,6 +113,7 @@ impl<I: Inbox> Acceptor<I> {
     }
 
     async fn attend(self: &Arc<Self>, number: u64, stream: TcpStream) -> Result<Infallible, LinkError> {
+        let _counted = self.meter.count_connection();
         let (mut connection, key, greeting) = self.handshake(number, stream).await?;
         let hello = Hello::check(&greeting, &key, &self.directory.read());
         let hello = match hello {
