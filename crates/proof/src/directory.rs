@@ -1,14 +1,14 @@
 //! Who and where everyone is: the founding document, amended by the catalog's records.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::catalog::{Announcement, Record};
 use crate::{Administrators, ClusterId, Committee, Document, Founding, Hash, Invalid, Key, Lineage, Order};
-use crate::{RingId, Role, Server, ServerId, Site, SiteId, Succession, Verifier};
+use crate::{Placement, RingId, Role, Server, ServerId, Site, SiteId, Succession, Verifier};
 
 /// Assumed between sites whose round trip nobody configured.
 const DEFAULT_ROUND_TRIP_MS: u16 = 150;
@@ -29,6 +29,8 @@ pub struct Directory {
     /// The orders that appointed new administrators, by generation.
     pub rotations: BTreeMap<u64, Order>,
     amendments: BTreeMap<Key, Record>,
+    /// Each is worked out when it is first needed, and then serves all who share this directory.
+    placements: BTreeMap<SiteId, OnceLock<Placement>>,
 }
 
 /// A directory as a file. The cluster's id covers the founding only: the amendments are as trustworthy as
@@ -67,6 +69,7 @@ impl Directory {
             sites: founding.sites.iter().map(|site| (site.id, site.clone())).collect(),
             servers: founding.servers.iter().map(|server| (server.id, server.clone())).collect(),
             rings: founding.rings.iter().map(|plan| (plan.ring, Arc::new(plan.committee(cluster)))).collect(),
+            placements: founding.sites.iter().map(|site| (site.id, OnceLock::new())).collect(),
             founding: Arc::new(founding),
             announcements: BTreeMap::new(),
             departed: BTreeSet::new(),
@@ -105,6 +108,7 @@ impl Directory {
             Record::User(_) | Record::Project(_) | Record::Invitation(_) => return,
         }
         self.amendments.insert(record.key(), record);
+        self.placements = self.sites.keys().map(|site| (*site, OnceLock::new())).collect();
     }
 
     /// What each ring's [`Committee::appointment`] should be.
@@ -144,6 +148,18 @@ impl Directory {
                 && ring.faults() == usize::from(faults)
         };
         self.rings.values().filter(fits).map(|ring| ring.ring).collect()
+    }
+
+    /// The one of them that a project of this name goes to, unless its owner chooses.
+    pub fn ring_for(&self, name: &str, home: SiteId, faults: u8) -> Option<RingId> {
+        let (rings, hash) = (self.rings_for(home, faults), Hash::of_bytes(name.as_bytes()).0);
+        usize::from(u16::from_le_bytes([hash[0], hash[1]])).checked_rem(rings.len()).map(|at| rings[at])
+    }
+
+    /// How this site's secondaries share the rings.
+    pub fn placement(&self, site: SiteId) -> &Placement {
+        let kept = self.placements.get(&site);
+        kept.map_or(Placement::none(), |kept| kept.get_or_init(|| Placement::of(self, site)))
     }
 
     pub fn primaries(&self) -> impl Iterator<Item = &Server> {

@@ -3,40 +3,65 @@
 //! It is rendezvous hashing with bounded loads: a ring ranks the secondaries by hash, and its first choice
 //! is the best of those that have the fewest rings so far. Hashing alone splits eight rings between two
 //! secondaries six to two, or worse, at 29% of sites.
+//!
+//! The work grows with rings times secondaries, and a command that saves one file does it for every site.
+//! So a pair costs one multiplication, and only the rings that are asked for are ranked in full.
 
 use std::collections::BTreeMap;
+use std::sync::OnceLock;
 
 use crate::{Directory, Hash, RingId, Role, ServerId, SiteId};
 
-/// One site's ranking for every ring. Keep it until the directory changes.
-#[derive(Clone, Debug, Default)]
-pub struct Placement(BTreeMap<RingId, Vec<ServerId>>);
+/// One site's ranking for every ring. [`Directory::placement`] keeps it.
+#[derive(Clone, Debug)]
+pub struct Placement {
+    /// Each with its hash.
+    secondaries: Vec<(ServerId, u64)>,
+    rings: BTreeMap<RingId, Ranking>,
+}
+
+#[derive(Clone, Debug)]
+struct Ranking {
+    hash: u64,
+    first: ServerId,
+    all: OnceLock<Vec<ServerId>>,
+}
 
 impl Placement {
-    pub fn of(directory: &Directory, site: SiteId) -> Self {
-        let here = directory.servers.values().filter(|server| server.site == site);
-        let secondaries: Vec<_> =
-            here.filter(|server| server.role == Role::Secondary).map(|server| server.id).collect();
+    /// For a site that is not listed.
+    pub(crate) fn none() -> &'static Self {
+        static NONE: Placement = Placement { secondaries: Vec::new(), rings: BTreeMap::new() };
+        &NONE
+    }
+
+    pub(crate) fn of(directory: &Directory, site: SiteId) -> Self {
+        let here = directory.servers.values().filter(|it| it.site == site && it.role == Role::Secondary);
+        let secondaries =
+            Vec::from_iter(here.map(|it| (it.id, short_hash("keel/placement/server", it.id.0))));
         // Rings of each size are dealt out apart, since most projects choose the same f.
-        let mut loads = BTreeMap::<(usize, ServerId), u32>::new();
-        let rankings = directory.rings.iter().map(|(&ring, founders)| {
+        let mut least_loaded = BTreeMap::<usize, Vec<_>>::new();
+        let rings = directory.rings.iter().filter_map(|(&ring, founders)| {
             let size = if ring == RingId::CATALOG { 0 } else { founders.members.len() };
-            let mut ranked = secondaries.clone();
-            ranked.sort_by_cached_key(|server| Hash::of("keel/placement/1", &(ring, server)));
-            let load = |at: &usize| loads.get(&(size, ranked[*at])).copied().unwrap_or(0);
-            if let Some(first) = (0..ranked.len()).min_by_key(load) {
-                ranked[..=first].rotate_right(1);
-                *loads.entry((size, ranked[0])).or_default() += 1;
+            let (hash, open) =
+                (short_hash("keel/placement/ring", ring.0), least_loaded.entry(size).or_default());
+            if open.is_empty() {
+                open.clone_from(&secondaries);
             }
-            (ring, ranked)
+            let best = (0..open.len()).min_by_key(|at| score(hash, open[*at]))?;
+            Some((ring, Ranking { hash, first: open.swap_remove(best).0, all: OnceLock::new() }))
         });
-        Self(rankings.collect())
+        Self { rings: rings.collect(), secondaries }
     }
 
     /// All the site's secondaries, the one to ask first at the front. An offshoot has its parent's, which
     /// hold its state already and learn of it by following the parent.
     pub fn ranked(&self, ring: RingId) -> &[ServerId] {
-        self.0.get(&ring.founded()).map_or(&[], Vec::as_slice)
+        let Some(Ranking { hash, first, all }) = self.rings.get(&ring.founded()) else { return &[] };
+        all.get_or_init(|| {
+            let mut ranked = self.secondaries.clone();
+            ranked.sort_unstable_by_key(|server| (server.0 != *first, score(*hash, *server)));
+            ranked.iter().map(|(id, _)| *id).collect()
+        })
     }
 
     /// Those that follow the ring even when nobody reads it. The others follow it on demand, and decline
@@ -45,4 +70,13 @@ impl Placement {
         let ranked = self.ranked(ring);
         if ring == RingId::CATALOG { ranked } else { &ranked[..ranked.len().div_ceil(2).min(2)] }
     }
+}
+
+fn short_hash(domain: &str, id: impl Into<u64>) -> u64 {
+    u64::from_le_bytes(Hash::of(domain, &id.into()).0[..8].try_into().expect("a hash has eight bytes"))
+}
+
+/// The lowest is the best. Both numbers are hashes already, so their product's low half is as good as one.
+fn score(ring: u64, (id, server): (ServerId, u64)) -> (u64, ServerId) {
+    ((ring | 1).wrapping_mul(server), id)
 }

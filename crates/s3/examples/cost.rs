@@ -25,7 +25,7 @@ async fn main() -> Result<()> {
     let recency = stale.map_or(Recency::Fresh, |seconds| Recency::Within(Duration::from_secs(seconds)));
     let user = Profile::open(Profile::usual_place()?)?.connect()?;
     let key = Key::new(user.client().project("demo").await?.id, "cost/0");
-    user.client().warm().await;
+    user.client().warm(&[key.project]).await;
 
     let put = request("PUT", 0, &BODY)?;
     let save = async || Ok(user.save(&key, BODY[..].into(), Condition::Always).await?.saved().map(drop)?);

@@ -8,7 +8,7 @@ use keel_proof::{Lineage, RingId};
 use keel_wire::Message;
 use keel_wire::admin::Holdings;
 use keel_wire::reply::{Declined, Reply};
-use keel_wire::tree::ToTree;
+use keel_wire::tree::{ToHolder, ToTree};
 
 use crate::budget::Budget;
 use crate::holding::Holding;
@@ -100,6 +100,10 @@ impl Holder {
         let (ring, tag) = match &message {
             ToTree::Read(read) => (read.ring, Some(read.tag)),
             ToTree::ReadChunk { ring, tag, .. } => (*ring, Some(*tag)),
+            // Followers that have lost a ring ask every primary, and a holding for each would be polled for ever.
+            ToTree::Holder { ring, message: ToHolder::Compare(_) } if !self.holdings.contains_key(ring) => {
+                return;
+            }
             ToTree::Attested { ring, .. } | ToTree::Holder { ring, .. } => (*ring, None),
             ToTree::Survey(tag) => {
                 return out.push(Action::Send(from, Message::Reply(*tag, self.report(now))));

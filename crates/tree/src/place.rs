@@ -16,14 +16,17 @@ pub struct Place {
     pub context: Context,
     pub site: SiteId,
     pub role: Role,
-    placement: Placement,
 }
 
 impl Place {
     pub fn new(context: Context) -> Self {
         let me = context.directory.servers.get(&context.me).expect("a server is in its own directory");
         let (site, role) = (me.site, me.role);
-        Self { placement: Placement::of(&context.directory, site), context, site, role }
+        Self { context, site, role }
+    }
+
+    fn placement(&self) -> &Placement {
+        self.context.directory.placement(self.site)
     }
 
     pub fn with_directory(&self, directory: Arc<Directory>) -> Self {
@@ -36,7 +39,7 @@ impl Place {
 
     /// Whether to follow the ring even when nobody reads it. Everyone needs the catalog.
     pub fn always_follows(&self, ring: RingId) -> bool {
-        ring == RingId::CATALOG || self.placement.followers(ring).contains(&self.context.me)
+        ring == RingId::CATALOG || self.placement().followers(ring).contains(&self.context.me)
     }
 
     pub fn site_of(&self, server: ServerId) -> Option<SiteId> {
@@ -61,12 +64,8 @@ impl Place {
     /// Who may be our parent, best first: our parent in the heap, its neighbour, the other ancestors,
     /// and then the members.
     pub fn elders(&self, committee: &Committee) -> Vec<ServerId> {
-        let (me, ranked) = (self.context.me, self.placement.ranked(committee.ring));
-        // A primary that follows a ring is a leaf, below all the secondaries.
-        let leaf = || ranked.len() + me.0 as usize % ranked.len().max(1);
-        let rank = ranked.iter().position(|server| *server == me).unwrap_or_else(leaf);
-        let up = |rank: &usize| rank.checked_sub(1).map(|before| before / FAN_OUT);
-        let mut ranks: Vec<_> = std::iter::successors(up(&rank), up).collect();
+        let (ranked, rank) = (self.placement().ranked(committee.ring), self.rank(committee.ring));
+        let mut ranks = Vec::from_iter(ancestors(rank));
         if let Some(neighbour) = ranks.first().map(|parent| parent + 1).filter(|next| *next < rank) {
             ranks.insert(1, neighbour);
         }
@@ -76,4 +75,22 @@ impl Place {
             .chain(self.members(committee))
             .collect()
     }
+
+    /// How many groups of siblings our level of the heap has room for.
+    pub fn crowd(&self, ring: RingId) -> usize {
+        ancestors(self.rank(ring)).skip(1).map(|_| FAN_OUT).product()
+    }
+
+    fn rank(&self, ring: RingId) -> usize {
+        let (me, ranked) = (self.context.me, self.placement().ranked(ring));
+        // A primary that follows a ring is a leaf, below all the secondaries.
+        let leaf = || ranked.len() + me.0 as usize % ranked.len().max(1);
+        ranked.iter().position(|server| *server == me).unwrap_or_else(leaf)
+    }
+}
+
+/// The ranks above this one, its parent's first.
+fn ancestors(rank: usize) -> impl Iterator<Item = usize> {
+    let up = |rank: &usize| rank.checked_sub(1).map(|before| before / FAN_OUT);
+    std::iter::successors(up(&rank), up)
 }

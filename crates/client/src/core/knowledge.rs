@@ -8,7 +8,7 @@ use keel_machine::{Hedges, Instant};
 use keel_proof::KeyRange;
 use keel_proof::catalog::Announcement;
 use keel_proof::{Certificate, Committee, Directory, Epoch, Hash, Invalid, Key, Lineage, RingId};
-use keel_proof::{Cut, Placement, ServerId, SiteId, Succession, Verified, Verifier, View};
+use keel_proof::{Cut, ProjectId, ServerId, SiteId, Succession, Verified, Verifier, View};
 
 use super::content::PoorRelays;
 use super::gate::Gate;
@@ -30,7 +30,8 @@ pub struct Knowledge {
     rings: BTreeMap<RingId, Ring>,
     /// Whether some keys may have gone to another ring since the core last looked.
     pub(super) redrawn: bool,
-    placements: BTreeMap<SiteId, Placement>,
+    /// The founded rings whose links are worth keeping open, with those of their offshoots.
+    in_use: BTreeSet<RingId>,
     /// By ring, and by whether the reads are fresh: a server may be good for one kind and not the other.
     routes: BTreeMap<(RingId, bool), Route>,
     servers: Servers,
@@ -74,7 +75,7 @@ impl Knowledge {
             draws: 0,
             rings: BTreeMap::new(),
             redrawn: false,
-            placements: BTreeMap::new(),
+            in_use: BTreeSet::from([RingId::CATALOG]),
             routes: BTreeMap::new(),
             servers: Servers::default(),
             suspicion: Suspicion::new(),
@@ -110,8 +111,6 @@ impl Knowledge {
             directory.announcements.get(&id).inspect(|announcement| ring.anchor(announcement));
             ring.lead(View(0), &directory, self.site);
         }
-        self.placements =
-            directory.sites.keys().map(|site| (*site, Placement::of(&directory, *site))).collect();
         self.directory = directory;
         self.routes.clear();
         for id in Vec::from_iter(self.rings.iter().filter(|(_, ring)| !ring.disowned).map(|(id, _)| *id)) {
@@ -164,13 +163,22 @@ impl Knowledge {
         self.servers.liars.iter().map(|(server, (lies, _))| (*server, *lies)).collect()
     }
 
-    /// The servers that the first save or read in each ring may need.
-    pub fn likely_servers(&mut self, ring: RingId) -> BTreeSet<ServerId> {
-        let Some(members) = self.rings.get(&ring).map(|ring| ring.committee().servers().collect::<Vec<_>>())
-        else {
-            return BTreeSet::new();
-        };
-        self.route(ring, false).0.nearest().chain(members).collect()
+    pub fn expect_use_of(&mut self, project: ProjectId) {
+        self.in_use.insert(project.born_in());
+    }
+
+    /// The servers that the next save or read may need, in the rings that are in use.
+    pub fn likely_servers(&mut self) -> BTreeSet<ServerId> {
+        let mut servers = BTreeSet::new();
+        for ring in
+            Vec::from_iter(self.rings.keys().copied().filter(|it| self.in_use.contains(&it.founded())))
+        {
+            servers.extend(self.route(ring, false).0.nearest());
+            if ring != RingId::CATALOG {
+                servers.extend(self.committee(ring).servers());
+            }
+        }
+        servers
     }
 
     /// If we know of a split from one half alone, the two overlap, and the later epoch is right.
@@ -208,9 +216,8 @@ impl Knowledge {
     }
 
     pub(crate) fn route(&mut self, ring: RingId, fresh: bool) -> (&mut Route, &Servers) {
-        let plan = || {
-            Route::plan(&self.directory, &self.placements, self.site, self.rings[&ring].committee(), fresh)
-        };
+        let (directory, rings) = (&self.directory, &self.rings);
+        let plan = || Route::plan(directory, self.site, rings[&ring].committee(), fresh, self.entropy);
         (self.routes.entry((ring, fresh)).or_insert_with(plan), &self.servers)
     }
 

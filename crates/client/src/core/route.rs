@@ -6,11 +6,10 @@
 //! The site's member stands in for followers that fail, but only for a moment. Then the reads go to a spare
 //! secondary, which begins to follow the ring because of them.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 use keel_machine::{Instant, Standing};
-use keel_proof::{Committee, Directory, Placement, RingId, ServerId, SiteId};
+use keel_proof::{Committee, Directory, Hash, Placement, RingId, ServerId, SiteId};
 
 use super::knowledge::Servers;
 use super::lateness::Slack;
@@ -56,11 +55,14 @@ pub(crate) struct Choice {
 impl Route {
     pub fn plan(
         directory: &Directory,
-        placements: &BTreeMap<SiteId, Placement>,
         from: SiteId,
         committee: &Committee,
         fresh: bool,
+        entropy: Hash,
     ) -> Self {
+        // Every secondary holds the catalog, so its readers spread over them. Fresh ones gain by sharing rounds.
+        let spreads = committee.ring == RingId::CATALOG && !fresh;
+        let skip = if spreads { Hash::of("keel/client/route", &entropy).0[0].into() } else { 0 };
         let mut sites: Vec<SiteId> = directory.sites.keys().copied().collect();
         sites.sort_by_key(|site| (*site != from, directory.delay(from, *site)));
         let mut route =
@@ -78,7 +80,7 @@ impl Route {
                 fetch: to_members[0],
                 standing: Standing::default(),
             };
-            let mut servers = servers_at(site, &placements[&site], committee, site == from);
+            let mut servers = servers_at(site, directory.placement(site), committee, site == from, skip);
             // Every server holds the catalog, which is how a client finds rings that have moved altogether.
             if committee.ring == RingId::CATALOG {
                 let primaries = directory.primaries().filter(|server| server.site == site);
@@ -172,12 +174,14 @@ fn servers_at(
     placement: &Placement,
     committee: &Committee,
     own: bool,
+    skip: usize,
 ) -> Vec<(ServerId, Duty)> {
     let (followers, spares) =
         placement.ranked(committee.ring).split_at(placement.followers(committee.ring).len());
     let member = committee.members.iter().find(|member| member.site == site);
     let (following, spare) = if own { (OWN_FOLLOWERS, 1) } else { (1, 0) };
-    (followers.iter().take(following).map(|server| (*server, Duty::Follower)))
+    let followers = followers.iter().cycle().skip(skip).take(following.min(followers.len()));
+    (followers.map(|server| (*server, Duty::Follower)))
         .chain(member.map(|member| (member.server, Duty::Member)))
         .chain(spares.iter().take(spare).map(|server| (*server, Duty::Spare)))
         .collect()

@@ -8,8 +8,8 @@ use std::time::Duration;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use keel_proof::catalog::{self, Fact, Project, Record};
-use keel_proof::{Answer, Condition, Epoch, Hash, Invalid, Key, Listed, Outcome, ProjectId, RingId};
 use keel_proof::{KeyRange, Op};
+use keel_proof::{Answer, Condition, Epoch, Invalid, Key, Listed, Outcome, ProjectId, RingId};
 use keel_proof::{SiteId, Succession, Version, VersionNumber};
 
 use super::{Client, Pick, User};
@@ -43,6 +43,13 @@ impl Records {
 
     fn all(&self) -> impl Iterator<Item = &Record> {
         self.0.values().filter_map(|(_, record)| record.as_ref())
+    }
+
+    pub(super) fn projects(&self) -> impl Iterator<Item = &Project> {
+        self.all().filter_map(|record| match record {
+            Record::Project(project) => Some(project),
+            _ => None,
+        })
     }
 
     fn project(&self, name: &str) -> Option<Project> {
@@ -93,11 +100,8 @@ impl Client {
     /// For a project whose ring turned us away, as it does once a project is removed. If that is why, the name
     /// is learnt anew. Nothing is retried, since a new project of that name may be someone else's.
     pub(super) async fn doubt(&self, id: ProjectId) -> Result<(), Error> {
-        let named = |record: &Record| match record {
-            Record::Project(project) if project.id == id => Some(project.name.clone()),
-            _ => None,
-        };
-        let Some(name) = lock(&self.0.records).all().find_map(named) else { return Ok(()) };
+        let name = lock(&self.0.records).projects().find(|it| it.id == id).map(|it| it.name.clone());
+        let Some(name) = name else { return Ok(()) };
         match tokio::time::timeout(LAYOUT_PATIENCE, self.look_up_project(&name, Recency::Fresh)).await {
             Ok(Ok(None)) => Err(Error::no_project(&name)),
             Ok(Ok(Some(new))) if new.id != id => Err(Error::NotFound(format!(
@@ -110,11 +114,7 @@ impl Client {
 
     pub async fn projects(&self, recency: Recency) -> Result<Vec<Project>, Error> {
         let records = self.visitor().records_under(catalog::project_key("").path, recency).await?;
-        let projects = records.all().filter_map(|record| match record {
-            Record::Project(project) => Some(project.clone()),
-            _ => None,
-        });
-        Ok(projects.collect())
+        Ok(records.projects().cloned().collect())
     }
 
     /// Everyone whom the administrators have enrolled.
@@ -183,10 +183,8 @@ impl User {
         if self.client.directory().rings_for(home, faults).is_empty() {
             self.client.refresh_layout().await?;
         }
-        let rings = self.client.directory().rings_for(home, faults);
-        let pick = usize::from(Hash::of_bytes(name.as_bytes()).0[0]).checked_rem(rings.len());
         let none = Error::Invalid(Invalid::Malformed("no ring has that home and that number of faults"));
-        let ring = rings[pick.ok_or(none)?];
+        let ring = self.client.directory().ring_for(name, home, faults).ok_or(none)?;
         self.found_project(Project::new(ring, name, home, faults, self.key(), keel_net::now().0)).await
     }
 

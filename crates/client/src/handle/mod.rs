@@ -9,21 +9,21 @@ mod updates;
 mod upkeep;
 mod voucher;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, Weak};
 use std::time::Duration;
 
 use keel_net::Endpoint;
 use keel_proof::{
-    Committee, Directory, Key, Lineage, Outcome, ProjectId, PublicKey, Refusal, RingId, SecretKey, ServerId,
-    SiteId, Verifier,
+    Committee, Directory, Key, Outcome, ProjectId, PublicKey, Refusal, RingId, SecretKey, ServerId, SiteId,
+    Verifier,
 };
 use tokio::sync::Notify;
 
 use crate::Error;
 use crate::core::{Core, Done, Operation, Session, Windows};
-use crate::driver::Driver;
+use crate::driver::{Driver, lock};
 pub(crate) use catalog::Records;
 use confirmation::Confirmation;
 pub use content::Staged;
@@ -83,12 +83,14 @@ impl Client {
         User { client: self.clone(), session, patience: None }
     }
 
-    /// Connects to the servers that saves and reads will need, and keeps those links open from now on.
-    pub async fn warm(&self) {
+    /// Connects to the servers of these projects, and of those that this client has used or looked up. From now
+    /// on it keeps those links open, and the links of any project that it goes on to use.
+    pub async fn warm(&self, projects: &[ProjectId]) {
         self.0.kept_warm.store(true, Ordering::Relaxed);
-        let servers: BTreeSet<ServerId> = self.driver().knowledge(|knowledge| {
-            let rings = Vec::from_iter(knowledge.lineages().map(Lineage::ring));
-            rings.into_iter().flat_map(|ring| knowledge.likely_servers(ring)).collect()
+        let known = Vec::from_iter(lock(&self.0.records).projects().map(|project| project.id));
+        let servers = self.driver().knowledge(|knowledge| {
+            projects.iter().chain(&known).for_each(|project| knowledge.expect_use_of(*project));
+            knowledge.likely_servers()
         });
         let _ = tokio::time::timeout(LONGEST_WARMING, self.driver().warm(&servers)).await;
         self.confirm_epochs_early().await;
@@ -132,7 +134,7 @@ async fn tend(shared: Weak<Shared>, layout_outdated: Arc<Notify>) {
             let _ = client.refresh_layout().await;
         }
         if client.0.kept_warm.load(Ordering::Relaxed) {
-            client.warm().await;
+            client.warm(&[]).await;
         }
     }
 }
@@ -163,7 +165,11 @@ impl User {
         if key.project != ProjectId::CATALOG {
             self.client.confirm_epochs().await;
         }
-        if driver.knowledge(|knowledge| knowledge.ring_of(key)).is_err() {
+        let ring = driver.knowledge(|knowledge| {
+            knowledge.expect_use_of(key.project);
+            knowledge.ring_of(key)
+        });
+        if ring.is_err() {
             self.client.refresh_layout().await?;
         }
         let done = driver.run(&self.session, operation, self.patience.unwrap_or(usual_patience)).await;

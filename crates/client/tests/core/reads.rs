@@ -80,7 +80,7 @@ fn a_read_goes_to_the_sites_follower_and_tells_its_age() {
     let (ring, _, two, mut stage) = two_versions();
     stage.pass(Duration::from_secs(2));
     let (server, read) = stage.read(&ring, PLAIN);
-    assert_eq!([server], Placement::of(&ring.directory, HOME).followers(read.ring));
+    assert_eq!([server], ring.directory.placement(HOME).followers(read.ring));
     stage.reply(server, honest(&two, &read, b"two"));
     let Some(Ok(Done::Read(reading))) = stage.result() else { panic!("no answer") };
     assert_eq!((reading.age, &*reading.certificate), (Duration::from_secs(2), &two.certificate));
@@ -256,7 +256,7 @@ fn a_broken_link_is_left_at_once_and_a_late_answer_still_counts() {
 fn the_member_stands_in_for_a_lost_follower_only_until_a_spare_can() {
     let (ring, _, two, mut stage) = two_versions();
     let (follower, read) = stage.read(&ring, PLAIN);
-    let spare = Placement::of(&ring.directory, HOME).ranked(read.ring)[1];
+    let spare = ring.directory.placement(HOME).ranked(read.ring)[1];
     stage.link(follower, false);
     let member = stage.read_from(&two, &ring, b"two");
     assert_eq!(ring.directory.servers[&member].role, Role::Primary);

@@ -74,7 +74,7 @@ impl Lab {
         let site = plan.people.labs[index].site;
         let gateway =
             Client::new(Arc::clone(&plan.directory), SiteId(site as u16), shared.unwrap_or_default());
-        gateway.warm().await;
+        gateway.warm(&Vec::from_iter(plan.people.projects.iter().map(|project| project.id))).await;
         let mut clients = vec![gateway.clone()];
         let actor = |number: u32| {
             let apart = plan.setup.sharing == Sharing::User;

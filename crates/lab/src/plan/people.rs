@@ -63,7 +63,7 @@ impl People {
         let mut people = Self {
             labs: (0..sites * LABS_PER_SITE).map(lab).collect::<Result<_>>()?,
             projects: Vec::new(),
-            roll: Project::empty(setup, directory, "roll".into(), 0, 0)?,
+            roll: Project::empty(setup, directory, "roll".into(), 0)?,
             streams: Vec::new(),
             sites,
             users: setup.workload.users as usize,
@@ -120,7 +120,7 @@ impl People {
             files: files.try_into().context("files: too many for one project")?,
             lab: home + self.sites * (turn % LABS_PER_SITE),
             team: (0..self.sites).map(team).collect(),
-            ..Project::empty(setup, directory, name, home, turn)?
+            ..Project::empty(setup, directory, name, home)?
         })
     }
 
@@ -156,11 +156,10 @@ impl People {
 }
 
 impl Project {
-    /// A home with several rings gives them projects in turn.
-    fn empty(setup: &Setup, directory: &Directory, name: String, home: usize, turn: usize) -> Result<Self> {
+    /// It goes to the ring that `keel project create` would choose.
+    fn empty(setup: &Setup, directory: &Directory, name: String, home: usize) -> Result<Self> {
         let f = setup.workload.faults_tolerated;
-        let rings = directory.rings_for(SiteId(home as u16), f as u8);
-        let ring = turn.checked_rem(rings.len()).map(|turn| rings[turn]);
+        let ring = directory.ring_for(&name, SiteId(home as u16), f as u8);
         let ring = ring.with_context(|| format!("faults_tolerated: the cluster has no rings of f = {f}"))?;
         let owner = setup.key(&format!("owner of {name}"), 0);
         let id = ProjectId::new(ring, &name, &owner.public(), 0);

@@ -108,7 +108,7 @@ impl Gateway {
         service.set_access(supported::Supported);
         service.set_validation(supported::ProjectNames);
         runtime.spawn(accept(listener, tls, service.build()));
-        runtime.spawn(async move { client.warm().await });
+        runtime.spawn(async move { client.warm(&[]).await });
         Ok(gateway)
     }
 

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use keel_adversary::Attack;
 use keel_client::core::Recency;
-use keel_proof::{Condition, Placement, ServerId, SiteId};
+use keel_proof::{Condition, ServerId, SiteId};
 use keel_wire::reply::Reply;
 use keel_wire::tree::ToTree;
 use keel_wire::{Message, Tag};
@@ -160,7 +160,7 @@ impl Victims {
     fn among(self, sim: &Sim) -> Vec<ServerId> {
         match self {
             Self::First(count) => sites(&sim.shape)
-                .flat_map(|site| Placement::of(&sim.directory, site).ranked(RING)[..count].to_vec())
+                .flat_map(|site| sim.directory.placement(site).ranked(RING)[..count].to_vec())
                 .collect(),
             Self::Members => {
                 let memberless = SiteId(sim.shape.sites() as u16);

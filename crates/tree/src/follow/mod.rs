@@ -2,6 +2,7 @@
 
 mod demand;
 mod feed;
+mod lookout;
 mod parent;
 
 pub use demand::Demand;

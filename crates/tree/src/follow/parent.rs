@@ -13,6 +13,7 @@ use keel_machine::Instant;
 use keel_proof::{Head, Height, Lineage, ServerId};
 use keel_wire::tree::{Tip, ToHolder};
 
+use super::lookout::Lookout;
 use crate::chain::{skips_epochs, verify_tip};
 use crate::turn::Turn;
 
@@ -28,10 +29,6 @@ const PROBATION: Duration = Duration::from_secs(4);
 /// load. So each move doubles the lag that we allow, up to this, until there has been none for a while.
 const LONGEST_LAG: Duration = Duration::from_millis(3200);
 const CALM: Duration = Duration::from_secs(10);
-/// A ring certifies a head every second. With an older one, our usual witnesses may be in league.
-const SUSPECT_AGE: Duration = Duration::from_millis(1500);
-/// With one this old, every member that we know of may have been replaced.
-const ORPHANED_AGE: Duration = Duration::from_secs(3);
 const MEND_REST: Duration = Duration::from_millis(100);
 /// A link loses pushes only when it breaks, which shows as two gaps at most. So many in a row are the parent's doing.
 const GAPS: u32 = 4;
@@ -61,6 +58,7 @@ pub struct Parent {
     gaps: u32,
     beat: Instant,
     beats: usize,
+    lookout: Lookout,
     /// Whether the parent should start again from the height that we hold.
     mend: bool,
     mend_rests_until: Instant,
@@ -91,6 +89,7 @@ impl Parent {
             shunned: BTreeMap::new(),
             beat: turn.now.instant + turn.jitter(BEAT),
             beats: 0,
+            lookout: Lookout::new(turn),
             lag: LAG,
             calm_at: turn.now.instant,
             probation_ends: Instant::default(),
@@ -194,11 +193,7 @@ impl Parent {
             if !self.elders.contains(&self.server) {
                 self.adopt(self.elders[0]);
             }
-            let suspect = head.is_none_or(|head| turn.now.time.since(head.time) > SUSPECT_AGE);
-            self.compare(turn, lineage, suspect);
-            if head.is_none_or(|head| turn.now.time.since(head.time) > ORPHANED_AGE) {
-                self.ask_a_stranger(turn, lineage);
-            }
+            self.compare(turn, lineage, head);
         }
         if beat || self.mend && turn.passed(self.mend_rests_until) {
             let mend = std::mem::take(&mut self.mend);
@@ -209,35 +204,21 @@ impl Parent {
         }
     }
 
-    /// Asks the next usual witness, and one of the other elders too if they are `suspect`.
-    fn compare(&mut self, turn: &mut Turn, lineage: &Lineage, suspect: bool) {
+    /// Asks the next usual witness, and others too if our head is old.
+    fn compare(&mut self, turn: &mut Turn, lineage: &Lineage, head: Option<&Head>) {
         let mut others: Vec<_> = self.elders.iter().copied().filter(|elder| *elder != self.server).collect();
         if others.iter().any(|elder| !self.shuns(turn, *elder)) {
             others.retain(|elder| !self.shuns(turn, *elder));
         }
-        let (usual, rest) = others.split_at(WITNESSES.min(others.len()));
-        for group in [usual, if suspect { rest } else { &[] }].into_iter().filter(|group| !group.is_empty()) {
-            self.ask(turn, lineage, group[self.beats % group.len()]);
+        let (usual, far) = others.split_at(WITNESSES.min(others.len()));
+        let next = self.beats.checked_rem(usual.len()).map(|at| usual[at]);
+        for witness in next.into_iter().chain(self.lookout.choose(turn, lineage.committee(), head, far)) {
+            turn.send(witness, ToHolder::Compare(lineage.committee().epoch));
+            if !self.asked.contains(&witness) {
+                self.asked.push(witness);
+            }
         }
         self.beats += 1;
-    }
-
-    /// Asks the primaries that we do not know as members, in turn, since the ring may have moved to them.
-    fn ask_a_stranger(&mut self, turn: &mut Turn, lineage: &Lineage) {
-        let (context, known) = (&turn.place.context, lineage.committee());
-        let primaries = context.directory.primaries().map(|server| server.id);
-        let strangers: Vec<_> =
-            primaries.filter(|id| *id != context.me && known.member(*id).is_err()).collect();
-        if let Some(turn_of) = self.beats.checked_rem(strangers.len()) {
-            self.ask(turn, lineage, strangers[turn_of]);
-        }
-    }
-
-    fn ask(&mut self, turn: &mut Turn, lineage: &Lineage, witness: ServerId) {
-        turn.send(witness, ToHolder::Compare(lineage.committee().epoch));
-        if !self.asked.contains(&witness) {
-            self.asked.push(witness);
-        }
     }
 
     pub fn on_compared(&mut self, turn: &mut Turn, from: ServerId, tip: Tip, head: Option<&Head>) {

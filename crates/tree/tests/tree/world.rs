@@ -151,7 +151,7 @@ impl World {
     }
 
     pub fn ranked(&self, site: SiteId) -> Vec<ServerId> {
-        Placement::of(&self.directory, site).ranked(RING).to_vec()
+        self.directory.placement(site).ranked(RING).to_vec()
     }
 
     pub fn file(&self, path: &str) -> Key {
