@@ -17,6 +17,7 @@ mod haul;
 mod hello;
 mod network;
 mod outbox;
+mod read_ahead;
 mod socket;
 mod strands;
 #[cfg(test)]

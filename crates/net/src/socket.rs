@@ -7,8 +7,9 @@ use std::time::Duration;
 
 use keel_wire::Lane;
 use socket2::{Domain, SockRef, Socket, TcpKeepalive, Type};
-use tokio::io::BufReader;
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
+
+use crate::read_ahead::ReadAhead;
 
 /// A connection starts with a window of this size rather than growing one over many round trips.
 const BUFFER_BYTES: usize = 4 * 1024 * 1024;
@@ -19,9 +20,6 @@ const UNANSWERED: Duration = Duration::from_secs(4);
 
 /// When a quiet connection is first probed.
 const QUIET: Duration = Duration::from_secs(10);
-
-/// rustls asks for 4 KiB at a time, which would be a system call each.
-const READ_AHEAD_BYTES: usize = 32 * 1024;
 
 /// Asking for a buffer size turns the kernel's own tuning off. That is a loss where the kernel caps
 /// the size far below what we ask for, so there we do not ask.
@@ -34,7 +32,7 @@ static LARGE_BUFFERS_ALLOWED: LazyLock<bool> = LazyLock::new(|| {
     granted().is_ok_and(|bytes| bytes >= BUFFER_BYTES)
 });
 
-pub(crate) type Stream = BufReader<TcpStream>;
+pub(crate) type Stream = ReadAhead;
 
 /// Must be called within a tokio runtime.
 pub fn listen(address: &str) -> io::Result<TcpListener> {
@@ -62,7 +60,7 @@ pub(crate) fn prepare(stream: TcpStream) -> io::Result<Stream> {
     socket.set_tcp_keepalive(&TcpKeepalive::new().with_time(QUIET).with_interval(UNANSWERED / 4))?;
     #[cfg(target_os = "linux")]
     socket.set_tcp_user_timeout(Some(UNANSWERED))?;
-    Ok(BufReader::with_capacity(READ_AHEAD_BYTES, stream))
+    Ok(ReadAhead::new(stream))
 }
 
 /// Votes and batches come in bursts, at a rate set by the users. BBR, the default of many kernels, all but
@@ -73,7 +71,7 @@ pub(crate) fn suit_to(lane: Lane, stream: &Stream) {
         LazyLock::new(|| std::env::var("KEEL_TCP_CONGESTION").unwrap_or_else(|_| "reno".into()));
     #[cfg(target_os = "linux")]
     if lane != Lane::Bulk
-        && let Err(error) = SockRef::from(stream.get_ref()).set_tcp_congestion(CONGESTION.as_bytes())
+        && let Err(error) = SockRef::from(&stream.socket).set_tcp_congestion(CONGESTION.as_bytes())
     {
         tracing::debug!("cannot use {} congestion control: {error}", *CONGESTION);
     }

@@ -52,7 +52,8 @@ pub struct World {
     serial: u64,
 }
 
-fn found(secondaries_per_site: u32) -> Directory {
+fn found(primaries_per_site: u32, secondaries_per_site: u32) -> Directory {
+    let primaries = SITES * primaries_per_site;
     let sites = || (0..SITES as u16).map(SiteId);
     let site = |id: SiteId| Site {
         id,
@@ -63,7 +64,7 @@ fn found(secondaries_per_site: u32) -> Directory {
         id: ServerId(id),
         name: id.to_string(),
         site: SiteId((id % SITES) as u16),
-        role: if id < SITES { Role::Primary } else { Role::Secondary },
+        role: if id < primaries { Role::Primary } else { Role::Secondary },
         address: String::new(),
         identity: key("identity", id.into()).public(),
     };
@@ -72,8 +73,8 @@ fn found(secondaries_per_site: u32) -> Directory {
         time: EPOCH,
         administrators: Administrators { keys: [key("administrator", 0).public()].into(), threshold: 1 },
         sites: sites().map(site).collect(),
-        servers: (0..SITES * (1 + secondaries_per_site)).map(server).collect(),
-        voting: (0..SITES)
+        servers: (0..primaries + SITES * secondaries_per_site).map(server).collect(),
+        voting: (0..primaries)
             .map(|id| (ServerId(id), keel_proof::VotingKeys::make(|_| key("voting", id.into())).public()))
             .collect(),
     };
@@ -84,7 +85,11 @@ fn found(secondaries_per_site: u32) -> Directory {
 impl World {
     /// With one project, and every tree grown.
     pub fn new(secondaries_per_site: u32) -> Self {
-        let directory = Arc::new(found(secondaries_per_site));
+        Self::with_primaries(1, secondaries_per_site)
+    }
+
+    pub fn with_primaries(primaries_per_site: u32, secondaries_per_site: u32) -> Self {
+        let directory = Arc::new(found(primaries_per_site, secondaries_per_site));
         let owner = key("owner", 0).public();
         let project = ProjectId::new(RING, "demo", &owner, 0);
         let mut world = Self {
