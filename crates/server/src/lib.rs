@@ -21,5 +21,5 @@ pub use counters::Counters;
 pub use error::Error;
 pub use folder::Folder;
 pub use keel_store::space_under;
-pub use process::{exit_with_parent, log_to_stderr};
+pub use process::{exit_with_parent, log_to_stderr, raise_file_limit};
 pub use server::{Hooks, Observe, Server, Wrap};

@@ -52,7 +52,7 @@ pub(crate) fn survive_file_size_limit() {
 }
 
 /// Takes all the open files that the process is allowed, and says how many that is.
-pub(crate) fn raise_file_limit() -> u64 {
+pub fn raise_file_limit() -> u64 {
     let Rlimit { maximum, .. } = getrlimit(Resource::Nofile);
     let _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
     getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX)
