@@ -16,7 +16,7 @@ use tokio_rustls::{TlsConnector, client::TlsStream};
 use crate::hello::{GREETING_BYTES, Hello, Welcome};
 use crate::outbox::Outbox;
 use crate::strands::Traffic;
-use crate::{Endpoint, Frame, LinkError, Meter, entropy, frame, haul, socket, tls};
+use crate::{Endpoint, Frame, LinkError, Meter, Refusal, entropy, frame, haul, socket, tls};
 
 /// Covers the kernel's first repeat of a lost SYN. Its later ones are slower than dialling afresh.
 const CONNECT: Duration = Duration::from_millis(1800);
@@ -26,6 +26,8 @@ pub(crate) const HANDSHAKE: Duration = Duration::from_secs(5);
 
 const FIRST_PAUSE: Duration = Duration::from_millis(25);
 const LONGEST_PAUSE: Duration = Duration::from_millis(500);
+/// A full server pays for a whole handshake before it can refuse, and those it refuses may be thousands.
+const FULL_PAUSE: Duration = Duration::from_secs(5);
 
 /// How long a frame outlives failed dials. After that, whoever sent it has sent something newer.
 const KEEP_UNSENT: Duration = Duration::from_secs(1);
@@ -144,9 +146,13 @@ impl Task {
             let Err(error) = Box::pin(self.connect()).await;
             shared.up.store(false, SeqCst);
             let was_down = shared.down.swap(error != LinkError::Idle, SeqCst);
+            pause = match error {
+                LinkError::Refused(Refusal::Full) => FULL_PAUSE,
+                _ if was_down => LONGEST_PAUSE.min(2 * pause),
+                _ => FIRST_PAUSE,
+            };
             (self.on_event)(LinkEvent::Down(error));
 
-            pause = if was_down { LONGEST_PAUSE.min(2 * pause) } else { FIRST_PAUSE };
             // Jitter keeps a site's servers from all dialling a restarted peer in the same instant.
             sleep(pause.mul_f64(0.5 + f64::from(entropy().0[0]) / 512.0)).await;
             shared.outbox.discard_older_than(KEEP_UNSENT);

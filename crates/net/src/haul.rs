@@ -41,7 +41,7 @@ pub(crate) async fn run(
 
 /// Has the present runtime watch this socket, in place of the one that opened it.
 pub(crate) fn adopt(stream: &mut Stream) -> io::Result<()> {
-    let socket = stream.get_mut();
+    let socket = &mut stream.socket;
     *socket = TcpStream::from_std(socket.as_fd().try_clone_to_owned()?.into())?;
     Ok(())
 }

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use anstream::println;
 use anyhow::{Context, Result};
 use keel_client::User;
-use keel_proof::{Condition, Key, Placement, ServerId, SiteId};
+use keel_proof::{Condition, Key, ServerId, SiteId};
 use tokio::process::Command;
 
 use super::copy::{self, ADDRESS, Copied, MEGABYTE};
@@ -100,7 +100,7 @@ impl<'a> Trial<'a> {
         let (plan, project) = (self.plan, self.project);
         let take_turns = async move || {
             let user = new_client(plan, project.home).user(project.owner.clone());
-            user.client().warm().await;
+            user.client().warm(&[project.id]).await;
             let (mut small, mut large) = (Vec::new(), Vec::new());
             for turn in 0..SAVES {
                 let (key, bytes) = (Key::new(project.id, "1MB"), copy::megabyte(u64::MAX - turn).bytes());
@@ -140,7 +140,7 @@ impl<'a> Trial<'a> {
         let streams = format!("eight streams from {}", source.name);
         self.print("cold read", &copied, &[(streams, path), ("disk".into(), disk)]);
 
-        let placement = Placement::of(&plan.directory, SiteId(site as u16));
+        let placement = plan.directory.placement(SiteId(site as u16));
         let cache = self.seat(*placement.ranked(self.project.ring).first().context("no cache is abroad")?);
         let path = plain::rate(plan, (site, cache), (1, Flow::Down), PLAIN_TIME / 3).await?;
         let mut keel = self.keel(site, &["cat", ADDRESS])?;
