@@ -14,6 +14,8 @@ mod event;
 mod hedges;
 mod lease;
 mod standing;
+mod turns;
+mod worst;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -30,6 +32,8 @@ pub use hedges::Hedges;
 pub use keel_wire::admin::Space;
 pub use lease::{Lease, Leases};
 pub use standing::Standing;
+pub use turns::Turns;
+pub use worst::Worst;
 
 pub trait Machine: Send {
     fn handle(&mut self, now: Now, input: Input, out: &mut Vec<Action>);

@@ -5,20 +5,20 @@
 //!
 //! `intake` → `propose` → `execute` → `vote` → `certify`
 //!
-//! The rest is for when that fails: `watch` and `view_change` replace a leader, `catch_up` fetches
+//! The rest is for when that fails: `watch`, `rota` and `view_change` replace a leader, `catch_up` fetches
 //! what a member missed, and `rejoin` brings one back after a restart or a lost disk.
 
 #![warn(clippy::disallowed_methods, clippy::iter_over_hash_type)]
 
 mod catalog_key;
 mod checkpoint;
+mod drag;
 mod pace;
 mod primary;
 mod record;
 mod sealer;
 mod seat;
 mod step;
-mod throughput;
 mod veil;
 
 pub use primary::Primary;

@@ -10,16 +10,16 @@ use keel_proof::{Epoch, Lineage, Succession, VotingKeys};
 use keel_wire::Message;
 use keel_wire::admin::{Doubt, Report};
 use keel_wire::reply::{Declined, Reply};
-use keel_wire::ring::{Progress, ToMember, ToRing};
+use keel_wire::ring::{Echo, Progress, ToMember, ToRing};
 use keel_wire::tree::ToTree;
 
 use crate::checkpoint::Checkpoints;
+use crate::drag::Drag;
 use crate::pace::Pace;
 use crate::record::{Record, SeatRecord};
 use crate::sealer::{Audience, Pledge, Sealer};
 use crate::seat::{Bequest, Seat};
-use crate::step::{Step, keys_from};
-use crate::throughput::Throughput;
+use crate::step::{Step, delay_to, keys_from};
 
 /// How often the timers are looked at.
 const TICK: Duration = Duration::from_millis(50);
@@ -38,6 +38,8 @@ pub struct Primary {
     checkpoints: Checkpoints,
     next_tick: Instant,
     next_pulse: Instant,
+    /// Since when some blocks have been waiting for us to execute them.
+    behind_since: Option<Instant>,
     /// A key was made at this start, and is not yet in the log.
     key_is_new: bool,
     /// Once the server is to stop: when it may, unless it is found leading before then.
@@ -53,7 +55,7 @@ pub struct Primary {
 struct Shared {
     context: Context,
     sealer: Sealer,
-    throughput: Throughput,
+    drag: Drag,
     pace: Pace,
 }
 
@@ -63,10 +65,21 @@ impl Shared {
             now,
             context: &self.context,
             sealer: &mut self.sealer,
-            throughput: &mut self.throughput,
+            drag: &self.drag,
             pace: &mut self.pace,
             out,
         }
+    }
+
+    fn time_echo(&mut self, now: Instant, from: ServerId, echo: Echo) {
+        if let Some(delay) = delay_to(&self.context, from) {
+            self.drag.hear(now, from, echo, delay * 2);
+        }
+    }
+
+    /// Notes how late a vote is that was pledged then, and should be sealed by now.
+    fn time_seal(&mut self, now: Instant, pledged: Instant) {
+        self.drag.lag(now, now.since(pledged + (self.context.sign_time + self.context.sync_time) * 2));
     }
 }
 
@@ -93,12 +106,13 @@ impl Primary {
             shared: Shared {
                 context,
                 sealer: Sealer::new(keys),
-                throughput: Throughput::default(),
+                drag: Drag::default(),
                 pace: Pace::default(),
             },
             seats: BTreeMap::new(),
             next_tick: now.instant,
             next_pulse: now.instant,
+            behind_since: None,
             key_is_new: seed.is_none(),
             stop_at: None,
             started: false,
@@ -173,7 +187,7 @@ impl Primary {
                 }
                 self.seats.entry(ring).and_modify(|seat| seat.on_member(step, server, epoch, message));
             }
-            (Peer::Server(server), ToRing::Pulse(rings)) if step.is_primary(server) => {
+            (Peer::Server(server), ToRing::Pulse(rings, echo)) if step.is_primary(server) => {
                 // A pulse for a ring that we do not know of is how a wiped server finds its later seats.
                 let mut unknown = None;
                 for progress in rings {
@@ -190,6 +204,7 @@ impl Primary {
                         Message::Ring(ToRing::Member { ring, epoch: Epoch(0), message }),
                     ));
                 }
+                self.shared.time_echo(now.instant, server, echo);
             }
             _ => step.blame(from, keel_proof::Invalid::Malformed("a message from the wrong kind of peer")),
         }
@@ -251,13 +266,14 @@ impl Primary {
     }
 
     fn tick(&mut self, now: Now, out: &mut Vec<Action>) {
+        let Shared { context, sealer, drag, .. } = &mut self.shared;
+        let sync_due = sealer.unsynced_since().map(|since| since + context.sync_time * 2);
+        let lag = now.instant.since(sync_due.map_or(self.next_tick, |due| due.min(self.next_tick)));
+        drag.lag(now.instant, lag.max(now.instant.since(self.behind_since.unwrap_or(now.instant))));
         let step = &mut self.shared.step(now, out);
-        let sync_due = step.sealer.unsynced_since().map(|since| since + step.context.sync_time * 2);
-        let stalled =
-            sync_due.into_iter().chain([self.next_tick]).any(|due| now.instant.since(due) > OWN_STALL);
         self.next_tick = now.instant + TICK;
         for seat in self.seats.values_mut() {
-            seat.tick(step, stalled);
+            seat.tick(step, lag > OWN_STALL);
         }
         hand_down(&mut self.seats, step, &mut self.checkpoints);
         self.checkpoints.tick(step, &self.seats);
@@ -283,9 +299,10 @@ impl Primary {
                 seat.audience(now.instant)
                     .for_each(|server| pulses.entry(server).or_default().push(progress));
             }
-            let send =
-                |(server, rings)| Action::Send(Peer::Server(server), Message::Ring(ToRing::Pulse(rings)));
-            step.out.extend(pulses.into_iter().map(send));
+            for (server, rings) in pulses {
+                let pulse = ToRing::Pulse(rings, step.drag.echo_for(now.instant, server));
+                step.out.push(Action::Send(Peer::Server(server), Message::Ring(pulse)));
+            }
         }
     }
 
@@ -325,13 +342,9 @@ impl Machine for Primary {
             }
             Input::Checkpointed(ticket) => self.checkpoints.stored(&mut self.shared.step(now, out), ticket),
             Input::Signed(signature) => {
-                let Shared { context, sealer, throughput, .. } = &mut self.shared;
-                let sealed = sealer.signed(signature);
-                if let Some(since) = sealed.iter().map(|(pledge, _)| pledge.since).min() {
-                    throughput.sealed(
-                        now.instant,
-                        now.instant.since(since + (context.sign_time + context.sync_time) * 2),
-                    );
+                let sealed = self.shared.sealer.signed(signature);
+                if let Some(pledged) = sealed.iter().map(|(pledge, _)| pledge.since).min() {
+                    self.shared.time_seal(now.instant, pledged);
                 }
                 for (pledge, seal) in sealed {
                     self.on_sealed(now, pledge, seal, out);
@@ -354,6 +367,8 @@ impl Machine for Primary {
         for seat in self.seats.values_mut() {
             seat.poll(step);
         }
+        let behind = self.seats.values().any(Seat::has_blocks_to_execute);
+        self.behind_since = behind.then(|| self.behind_since.unwrap_or(now.instant));
         self.start_offshoots(now, out);
         self.shared.sealer.poll(now.instant, self.shared.pace.sync_spacing(), out);
     }

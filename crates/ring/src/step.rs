@@ -1,20 +1,22 @@
 //! What a seat has at hand while it handles one input: the time, the server, and the way out.
 
+use std::time::Duration;
+
 use keel_machine::{Action, Context, Instant, Link, Notice, Now, Peer, Write};
 use keel_proof::{Hash, Invalid, RingId, Role, SecretKey, ServerId, VotingKeys, encode};
 use keel_wire::reply::Reply;
 use keel_wire::{Message, Tag};
 
+use crate::drag::Drag;
 use crate::pace::Pace;
 use crate::record::{Record, SeatRecord, first_record};
 use crate::sealer::Sealer;
-use crate::throughput::Throughput;
 
 pub(crate) struct Step<'a> {
     pub now: Now,
     pub context: &'a Context,
     pub sealer: &'a mut Sealer,
-    pub throughput: &'a mut Throughput,
+    pub drag: &'a Drag,
     pub pace: &'a mut Pace,
     pub out: &'a mut Vec<Action>,
 }
@@ -65,4 +67,10 @@ impl Step<'_> {
     pub fn blame(&mut self, peer: Peer, why: Invalid) {
         self.out.push(Action::Notice(Notice::Misbehaved { peer, why }));
     }
+}
+
+/// The configured delay from this server to another, one way.
+pub(crate) fn delay_to(Context { me, directory, .. }: &Context, other: ServerId) -> Option<Duration> {
+    let site = |server| directory.servers.get(server).map(|server| server.site);
+    Some(directory.delay(site(me)?, site(&other)?))
 }

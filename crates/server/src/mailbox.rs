@@ -5,11 +5,12 @@
 //! - Among servers and among clients, connections take turns. One that sends too much is not read
 //!   until its own backlog has shrunk, and slows nobody else.
 
-use std::collections::{HashMap, VecDeque};
+use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
 use std::sync::Arc;
 use std::time::Instant;
 
-use keel_machine::{Input, Link, Part, Peer};
+use keel_machine::{Input, Link, Part, Peer, Turns};
 use keel_wire::{FRAME_BYTES, Lane, Message};
 use parking_lot::{Condvar, Mutex};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
@@ -43,23 +44,21 @@ struct Memory {
 #[derive(Default)]
 struct Queues {
     own: Vec<Input>,
-    servers: Turns,
-    clients: Turns,
+    servers: Lines,
+    clients: Lines,
 }
 
 /// A server has a connection for each lane. A client's link is one connection, whatever it carries.
 type Connection = (Peer, Option<Lane>);
 
 #[derive(Default)]
-struct Turns {
-    backlogs: HashMap<Connection, Backlog>,
-    /// The connections that have a backlog, next first.
-    order: VecDeque<Connection>,
+struct Lines {
+    inputs: Turns<Connection, (Input, Option<OwnedSemaphorePermit>)>,
+    backlogs: BTreeMap<Connection, Backlog>,
 }
 
 #[derive(Default)]
 struct Backlog {
-    inputs: VecDeque<(Input, Option<OwnedSemaphorePermit>)>,
     bytes: usize,
     /// Dropped to let the connection be read again.
     brakes: Vec<oneshot::Sender<()>>,
@@ -118,16 +117,14 @@ impl Mailbox {
     /// Whether the server's own inputs wait, or so many of others that waiting for more would gain nothing.
     pub fn is_pressing(&self) -> bool {
         let queues = self.queues.lock();
-        let waiting =
-            |turns: &Turns| turns.backlogs.values().map(|backlog| backlog.inputs.len()).sum::<usize>();
-        !queues.own.is_empty() || waiting(&queues.servers) + waiting(&queues.clients) > CLIENT_RUN / 2
+        !queues.own.is_empty() || queues.servers.inputs.len() + queues.clients.inputs.len() > CLIENT_RUN / 2
     }
 
     /// Waits for inputs, or for the deadline, and appends the next run of them.
     pub fn take(&self, deadline: Option<Instant>, run: &mut Vec<Input>) {
         let mut queues = self.queues.lock();
         let empty = |queues: &mut Queues| {
-            queues.own.is_empty() && queues.servers.order.is_empty() && queues.clients.order.is_empty()
+            queues.own.is_empty() && queues.servers.inputs.is_empty() && queues.clients.inputs.is_empty()
         };
         match deadline {
             Some(deadline) => drop(self.arrived.wait_while_until(&mut queues, empty, deadline)),
@@ -153,19 +150,16 @@ impl Mailbox {
     }
 }
 
-impl Turns {
+impl Lines {
     fn push(
         &mut self,
         from: Connection,
         input: Input,
         share: Option<OwnedSemaphorePermit>,
     ) -> Option<oneshot::Receiver<()>> {
-        let backlog = self.backlogs.entry(from).or_insert_with(|| {
-            self.order.push_back(from);
-            Backlog::default()
-        });
+        let backlog = self.backlogs.entry(from).or_default();
         backlog.bytes += size(share.as_ref());
-        backlog.inputs.push_back((input, share));
+        self.inputs.push(from, (input, share));
         (backlog.bytes >= BACKLOG_BYTES).then(|| {
             let (brake, released) = oneshot::channel();
             backlog.brakes.push(brake);
@@ -174,17 +168,14 @@ impl Turns {
     }
 
     fn pop(&mut self) -> Option<Input> {
-        let from = self.order.pop_front()?;
-        let backlog = self.backlogs.get_mut(&from).expect("a connection in line has a backlog");
-        let (input, share) = backlog.inputs.pop_front().expect("a backlog is never empty");
-        backlog.bytes -= size(share.as_ref());
-        if backlog.bytes < BACKLOG_BYTES / 2 {
-            backlog.brakes.clear();
-        }
-        if backlog.inputs.is_empty() {
-            self.backlogs.remove(&from);
-        } else {
-            self.order.push_back(from);
+        let (from, (input, share)) = self.inputs.pop()?;
+        if let Entry::Occupied(mut backlog) = self.backlogs.entry(from) {
+            backlog.get_mut().bytes -= size(share.as_ref());
+            match backlog.get().bytes {
+                0 => drop(backlog.remove()),
+                bytes if bytes < BACKLOG_BYTES / 2 => backlog.get_mut().brakes.clear(),
+                _ => {}
+            }
         }
         Some(input)
     }
@@ -213,7 +204,8 @@ mod tests {
 
     /// Whether the connection may be read again at once.
     fn post(mailbox: &Mailbox, from: Peer) -> bool {
-        let posting = pin!(mailbox.post(from, Message::Ring(ToRing::Pulse(Vec::new())), 0));
+        let posting =
+            pin!(mailbox.post(from, Message::Ring(ToRing::Pulse(Vec::new(), Default::default())), 0));
         posting.poll(&mut Context::from_waker(Waker::noop())).is_ready()
     }
 

@@ -70,7 +70,7 @@ impl World {
                 None => drop(self.counters.count("messages_oversized")),
             }
             // A fellow member may need a batch from us at any moment, with no time for a handshake.
-            if let (Peer::Server(member), Message::Ring(ToRing::Pulse(_))) = (to, message) {
+            if let (Peer::Server(member), Message::Ring(ToRing::Pulse(..))) = (to, message) {
                 self.network.warm(member, Lane::Batches);
                 self.network.warm(member, Lane::Bulk);
             }

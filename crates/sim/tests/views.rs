@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use keel_proof::{Condition, Phase, RingId, ServerId};
-use keel_sim::{Ask, Detail, Node, Shape, Sim};
+use keel_sim::{Ask, Detail, Node, Shape, Sim, Weather};
 use keel_wire::Message;
 use keel_wire::ring::{ToMember, ToRing};
 
@@ -146,4 +146,51 @@ fn leaders_that_stall_together_do_not_excuse_each_other_for_long() {
     sim.run_for(Duration::from_secs(6));
     assert!(sim.shape.rings().iter().all(|ring| sim.leader(*ring) != ServerId(ring.0 as u32)));
     timed_save(&mut sim);
+}
+
+/// Seed 61716. Only one follower gets each block, so all of them are slow, and votes never seem to flow.
+#[test]
+fn a_leader_cannot_keep_its_stretch_by_making_every_block_slow() {
+    let mut sim = stretched();
+    timed_save(&mut sim);
+    let leader = sim.leader(RING);
+    let favoured = Node::Server(ServerId((leader.0 + 1) % 4));
+    sim.lose(move |from, to, message| match message {
+        Message::Ring(ToRing::Member { ring: RING, message, .. }) if from == Node::Server(leader) => {
+            match message {
+                ToMember::Propose { .. } => to != favoured,
+                other => !matches!(other, ToMember::Vote(_)),
+            }
+        }
+        _ => false,
+    });
+    let began = sim.now();
+    while sim.now() < began + Duration::from_secs(8) {
+        timed_save(&mut sim);
+    }
+    assert_ne!(sim.leader(RING), leader);
+}
+
+#[test]
+fn a_leader_that_stops_for_a_moment_keeps_its_place() {
+    let mut sim = Sim::new(0, Shape::tolerating(2), Detail::Faults);
+    sim.run_for(Duration::from_secs(3));
+    sim.pause(ServerId(1));
+    let save = sim.ask(0, Ask::Save(sim.file("a"), vec![1].into(), Condition::Always));
+    sim.run_for(Duration::from_millis(240));
+    sim.resume(ServerId(1));
+    sim.wait(save);
+    sim.run_for(Duration::from_secs(1));
+    assert_eq!(sim.rare.get("deposed a leader"), None);
+}
+
+#[test]
+fn a_network_that_is_slower_than_configured_deposes_nobody() {
+    let mut sim = Sim::new(0, Shape::tolerating(2), Detail::Faults);
+    sim.set_weather(Weather { jitter: Duration::from_millis(200), ..Weather::default() });
+    for _ in 0..100 {
+        sim.ask(0, Ask::Save(sim.file("a"), vec![1].into(), Condition::Always));
+        sim.run_for(Duration::from_millis(100));
+    }
+    assert_eq!(sim.rare.get("deposed a leader"), None);
 }

@@ -24,7 +24,7 @@ pub enum ToRing {
     /// From another member.
     Member { ring: RingId, epoch: Epoch, message: ToMember },
     /// From another primary, many times a second: it is alive, and stands here in the rings they share.
-    Pulse(Vec<Progress>),
+    Pulse(Vec<Progress>, Echo),
     /// From an operator: report on your seats.
     Survey(Tag),
     /// From an operator: carry out this mandate, and report on that seat.
@@ -138,8 +138,18 @@ pub struct Progress {
     pub certified: Height,
     /// Whether it is caught up and voting, and so fit to lead.
     pub fit: bool,
+    /// It leads, and has more requests than it can take.
+    pub busy: bool,
     /// It has synced the content of every version that was saved before this epoch.
     pub stocked: Option<Epoch>,
+}
+
+/// Lets two servers time their round trip by their pulses. Each clock counts microseconds from any moment.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Echo {
+    pub mine: u64,
+    /// The receiver's last reading, plus the time since it came.
+    pub yours: Option<u64>,
 }
 
 impl ToRing {
@@ -150,7 +160,7 @@ impl ToRing {
                 Lane::Batches
             }
             Self::Member { message: ToMember::Fetched { .. }, .. } => Lane::Bulk,
-            Self::Member { .. } | Self::Attest { .. } | Self::Pulse(_) => Lane::Votes,
+            Self::Member { .. } | Self::Attest { .. } | Self::Pulse(..) => Lane::Votes,
         }
     }
 }

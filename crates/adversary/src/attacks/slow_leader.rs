@@ -2,6 +2,7 @@
 //!
 //! - It holds back all that it says in the rings it leads: proposals, and the votes that would betray them.
 //! - Unless the delay is fixed, it lengthens it until members complain, and then stays just below that.
+//!   A member that forwards a request twice is losing patience, so from then on it goes gently.
 //! - While searching it also sits on every request that no other member has shown it, since no clock runs
 //!   on those, and takes one up the moment that a member forwards it.
 //! - Its accomplices never complain.
@@ -30,14 +31,21 @@ const MEMORY: Duration = Duration::from_secs(10);
 pub(super) struct SlowLeader {
     fixed: Option<Duration>,
     rings: BTreeMap<RingId, Throttle>,
-    /// Requests by when they came. The message is there while no member has forwarded it.
-    requests: BTreeMap<RequestId, (Instant, Option<(Peer, Message)>)>,
+    requests: BTreeMap<RequestId, Seen>,
     swept: Instant,
+}
+
+struct Seen {
+    came: Instant,
+    /// The client's message, while no member has forwarded it.
+    sat_on: Option<(Peer, Message)>,
+    forwarded_by: Vec<Peer>,
 }
 
 struct Throttle {
     held: Held,
     grown: Instant,
+    warned: bool,
     retreated: Option<Instant>,
 }
 
@@ -54,7 +62,7 @@ impl Tactic for SlowLeader {
         }
         match update_in(&message) {
             Some((ring, update)) if scene.insider.leads(ring) => {
-                self.sit_on(scene, update.entry.signed.request.id(), from, message)
+                self.sit_on(scene, ring, update.entry.signed.request.id(), from, message)
             }
             _ => Some(message),
         }
@@ -67,7 +75,8 @@ impl Tactic for SlowLeader {
         };
         let held = Held::new(self.fixed.unwrap_or_default());
         let now = scene.now.instant;
-        let throttle = self.rings.entry(ring).or_insert(Throttle { held, grown: now, retreated: None });
+        let throttle =
+            self.rings.entry(ring).or_insert(Throttle { held, grown: now, warned: false, retreated: None });
         if self.fixed.is_none() {
             throttle.grow(now);
         }
@@ -81,8 +90,8 @@ impl Tactic for SlowLeader {
         let now = scene.now.instant;
         if everything || now.since(self.swept) > MEMORY / 10 {
             self.swept = now;
-            let old = self.requests.extract_if(.., |_, (came, _)| everything || now.since(*came) > MEMORY);
-            scene.own.for_machine.extend(old.filter_map(|(_, (_, unseen))| unseen));
+            let old = self.requests.extract_if(.., |_, seen| everything || now.since(seen.came) > MEMORY);
+            scene.own.for_machine.extend(old.filter_map(|(_, seen)| seen.sat_on));
         }
     }
 
@@ -96,22 +105,32 @@ impl SlowLeader {
         Self { fixed, rings: BTreeMap::new(), requests: BTreeMap::new(), swept: Instant::default() }
     }
 
-    fn sit_on(&mut self, scene: &mut Scene, id: RequestId, from: Peer, message: Message) -> Option<Message> {
-        let now = scene.now.instant;
-        let submitted = matches!(message, Message::Ring(ToRing::Submit { .. }));
-        let forwarded_before = self.requests.get(&id).is_some_and(|(_, unseen)| unseen.is_none());
-        if submitted && !forwarded_before {
-            self.requests.entry(id).or_insert((now, None)).1 = Some((from, message));
+    fn sit_on(
+        &mut self,
+        scene: &mut Scene,
+        ring: RingId,
+        id: RequestId,
+        from: Peer,
+        message: Message,
+    ) -> Option<Message> {
+        let fresh = Seen { came: scene.now.instant, sat_on: None, forwarded_by: Vec::new() };
+        let seen = self.requests.entry(id).or_insert(fresh);
+        if !matches!(message, Message::Ring(ToRing::Submit { .. })) {
+            let again = seen.forwarded_by.contains(&from);
+            self.rings.entry(ring).and_modify(|throttle| throttle.warned |= again);
+            seen.forwarded_by.extend((!again).then_some(from));
+            scene.own.for_machine.extend(seen.sat_on.take());
+        } else if seen.forwarded_by.is_empty() {
+            seen.sat_on = Some((from, message));
             return scene.swallow();
         }
-        scene.own.for_machine.extend(self.requests.insert(id, (now, None)).and_then(|(_, unseen)| unseen));
         Some(message)
     }
 }
 
 impl Throttle {
     fn grow(&mut self, now: Instant) {
-        let per_s = if self.retreated.is_some() { LATER_GROWTH_PER_S } else { FIRST_GROWTH_PER_S };
+        let per_s = if self.warned { LATER_GROWTH_PER_S } else { FIRST_GROWTH_PER_S };
         // Time spent out of office, or idle, tested nothing.
         let tested = now.since(self.grown).min(AFTERMATH);
         self.held.delay += per_s.mul_f64(tested.as_secs_f64());
@@ -120,6 +139,7 @@ impl Throttle {
 
     fn retreat(&mut self, scene: &mut Scene) {
         let now = scene.now.instant;
+        self.warned = true;
         if self.retreated.is_none_or(|retreated| now.since(retreated) > AFTERMATH) {
             self.held.delay = self.held.delay.mul_f64(0.8);
             self.retreated = Some(now);

@@ -4,10 +4,9 @@
 //! member, and the ring ends up doing nothing but saying "busy". The gate narrows only when f+1 members
 //! say so, or a lying leader could throttle its clients where no member is timing it.
 
-use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use keel_machine::Instant;
+use keel_machine::{Instant, Turns};
 use keel_proof::{PublicKey, ServerId};
 use keel_wire::Tag;
 use keel_wire::reply::Reply;
@@ -22,8 +21,11 @@ const LEAST_WIDTH: usize = 16;
 /// Longer than any save's round trips, so that one crowd narrows the gate once.
 const NARROWING_SPACING: Duration = Duration::from_millis(400);
 
-/// How long a ring counts as crowded. So long after a narrowing, it takes this many answers to widen by one.
-const CROWDED: Duration = Duration::from_secs(5);
+/// How long a ring counts as crowded. Its leader is hardly watched meanwhile, so it is brief.
+const CROWDED: Duration = Duration::from_secs(1);
+
+/// For so long after a narrowing, it takes this many answers to widen by one.
+const BACKED_UP: Duration = Duration::from_secs(5);
 const CAUTIOUS_ANSWERS: usize = 8;
 
 pub(crate) struct Gate {
@@ -32,38 +34,26 @@ pub(crate) struct Gate {
     answers: usize,
     narrowed: Option<Instant>,
     crowded: Option<Instant>,
-    waiting: BTreeMap<PublicKey, VecDeque<Tag>>,
-    turns: VecDeque<PublicKey>,
+    waiting: Turns<PublicKey, Tag>,
 }
 
 impl Default for Gate {
     fn default() -> Self {
-        let (waiting, turns) = Default::default();
-        Self { open: 0, width: FIRST_WIDTH, answers: 0, narrowed: None, crowded: None, waiting, turns }
+        let waiting = Turns::default();
+        Self { open: 0, width: FIRST_WIDTH, answers: 0, narrowed: None, crowded: None, waiting }
     }
 }
 
 impl Gate {
     pub fn queue(&mut self, user: PublicKey, tag: Tag) {
-        let queue = self.waiting.entry(user).or_default();
-        if queue.is_empty() {
-            self.turns.push_back(user);
-        }
-        queue.push_back(tag);
+        self.waiting.push(user, tag);
     }
 
     /// The next update that may go, which is open until it [`Self::left`].
     pub fn admit(&mut self) -> Option<Tag> {
-        let user = self.turns.pop_front_if(|_| self.open < self.width)?;
-        let queue = self.waiting.get_mut(&user).expect("only users who wait have a turn");
-        let tag = queue.pop_front();
-        if queue.is_empty() {
-            self.waiting.remove(&user);
-        } else {
-            self.turns.push_back(user);
-        }
+        let (_, tag) = (self.open < self.width).then(|| self.waiting.pop())??;
         self.open += 1;
-        tag
+        Some(tag)
     }
 
     pub fn left(&mut self) {
@@ -88,11 +78,11 @@ impl Gate {
 
     /// Whether the leader too has lately said that it has more than it can take.
     pub fn is_backed_up(&self, now: Instant) -> bool {
-        self.narrowed.is_some_and(|at| now.since(at) < CROWDED)
+        self.narrowed.is_some_and(|at| now.since(at) < BACKED_UP)
     }
 
     pub fn is_crowded(&self, now: Instant) -> bool {
-        self.crowded.is_some_and(|at| now.since(at) < CROWDED)
+        self.is_backed_up(now) || self.crowded.is_some_and(|at| now.since(at) < CROWDED)
     }
 }
 

@@ -53,7 +53,7 @@ pub(crate) struct Ring {
     /// What the network alone makes a save wait under this view's leader.
     pub save_time: Duration,
     pub gate: Gate,
-    pub probation: Option<Probation>,
+    pub probation: Probation,
     /// The certificate verified last, and against whom. The next answer often carries the same.
     checked: Option<(Arc<Committee>, Verified<Certificate>)>,
 }
@@ -319,7 +319,7 @@ impl Ring {
             view: View(0),
             save_time: Duration::ZERO,
             gate: Gate::default(),
-            probation: None,
+            probation: Probation::default(),
             checked: None,
         }
     }

@@ -42,6 +42,10 @@ impl Slack {
         self.observe(excess.min(follow(self.usual, excess.min(self.most))));
     }
 
+    pub fn is_well_above(&self, excess: Duration, other: Duration) -> bool {
+        excess > 2 * other + self.least / 2
+    }
+
     /// Whether a usual excess is clearly above both ours and this other one.
     pub fn stands_out(&self, usual: Duration, other: Duration) -> bool {
         usual > self.usual.max(other) + self.least / 2

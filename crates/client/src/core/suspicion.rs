@@ -9,12 +9,13 @@
 //! stays suspect for as long as its usual delay stands out.
 //!
 //! A client that seldom saves would find out about a slow leader afresh each time. So a save that follows a
-//! quiet spell goes to every member too, which by its nature costs little.
+//! quiet spell goes to every member too, which by its nature costs little. So do a few saves a second, while
+//! a leader looks slower than the rest.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use keel_machine::Instant;
+use keel_machine::{Instant, Worst};
 use keel_proof::ServerId;
 
 use super::lateness::{Slack, follow};
@@ -26,16 +27,18 @@ const HABIT_MEMORY: Duration = Duration::from_secs(10);
 
 const QUIET_SPELL: Duration = Duration::from_secs(1);
 
+/// How many saves are shown in that time only because their leader looks slow.
+const SHOWN_ON_A_HUNCH: u32 = 8;
+
 pub(crate) struct Suspicion {
     pub slack: Slack,
     /// The excess of saves over what the network costs.
-    delays: Peaks,
+    delays: Peaks<5000>,
     /// As much of it as came after the other members were told, and so was not of our own making.
-    excuses: Peaks,
+    excuses: Peaks<5000>,
     /// The same, soon forgotten, so that one bad moment does not give a slow leader room for long.
-    fresh_excuses: Peaks,
+    fresh_excuses: Peaks<1000>,
     habits: BTreeMap<ServerId, Habit>,
-    last_tried: BTreeMap<ServerId, Instant>,
 }
 
 #[derive(Default)]
@@ -43,31 +46,26 @@ struct Habit {
     usual: Duration,
     /// When it last answered as a suspect, and its usual delay stood out.
     stood_out: Option<Instant>,
+    last_tried: Option<Instant>,
+    last_excess: Duration,
+    /// When it last answered, if that save and the one before both stood out.
+    looked_slow: Option<Instant>,
+    /// Each save that is shown for that reason moves this on.
+    hunches_until: Instant,
 }
 
-/// Each leader's worst figure in this period and the one before.
-struct Peaks {
-    period: Duration,
-    leaders: BTreeMap<ServerId, Peak>,
-}
-
-#[derive(Clone, Copy, Default)]
-struct Peak {
-    period: u128,
-    this: Duration,
-    last: Duration,
-}
+/// Each leader's worst figure.
+#[derive(Default)]
+struct Peaks<const PERIOD_MS: u128>(BTreeMap<ServerId, Worst<PERIOD_MS>>);
 
 impl Suspicion {
     pub fn new() -> Self {
-        let peaks = |seconds| Peaks { period: Duration::from_secs(seconds), leaders: BTreeMap::new() };
         Self {
             slack: Slack::for_saves(),
-            delays: peaks(5),
-            excuses: peaks(5),
-            fresh_excuses: peaks(1),
+            delays: Peaks::default(),
+            excuses: Peaks::default(),
+            fresh_excuses: Peaks::default(),
             habits: BTreeMap::new(),
-            last_tried: BTreeMap::new(),
         }
     }
 
@@ -91,9 +89,15 @@ impl Suspicion {
         self.excuses.shared(now, faults)
     }
 
-    /// Notes that a save goes to this leader. Returns whether it follows a quiet spell.
+    /// Notes that a save goes to this leader. Returns whether to show it to all, since that is cheap.
     pub fn tries(&mut self, now: Instant, leader: ServerId) -> bool {
-        self.last_tried.insert(leader, now).is_none_or(|last| now.since(last) > QUIET_SPELL)
+        let habit = self.habits.entry(leader).or_default();
+        let looks_slow = habit.looked_slow.is_some_and(|at| now.since(at) < HABIT_MEMORY);
+        let hunch = looks_slow && habit.hunches_until.since(now) < QUIET_SPELL;
+        if hunch {
+            habit.hunches_until = habit.hunches_until.max(now) + QUIET_SPELL / SHOWN_ON_A_HUNCH;
+        }
+        habit.last_tried.replace(now).is_none_or(|last| now.since(last) > QUIET_SPELL) || hunch
     }
 
     /// A save is still waiting.
@@ -115,10 +119,12 @@ impl Suspicion {
         } else {
             self.slack.observe(excess)
         }
-        let shared = suspect.then(|| shared(self.habits.values().map(|habit| habit.usual), faults));
+        let shared = shared(self.habits.values().map(|habit| habit.usual), faults);
         let habit = self.habits.entry(leader).or_default();
         habit.usual = follow(habit.usual, excess.min(MOST_ALLOWED));
-        habit.stood_out = shared.filter(|shared| self.slack.stands_out(habit.usual, *shared)).map(|_| now);
+        habit.stood_out = (suspect && self.slack.stands_out(habit.usual, shared)).then_some(now);
+        habit.looked_slow = self.slack.is_well_above(excess.min(habit.last_excess), shared).then_some(now);
+        habit.last_excess = excess;
         self.delays.note(now, leader, excess);
         self.excuses.note(now, leader, since_shown);
         self.fresh_excuses.note(now, leader, since_shown);
@@ -132,40 +138,17 @@ fn shared(figures: impl Iterator<Item = Duration>, faults: usize) -> Duration {
     figures.into_iter().nth_back(faults).unwrap_or_default()
 }
 
-impl Peaks {
+impl<const PERIOD_MS: u128> Peaks<PERIOD_MS> {
     fn note(&mut self, now: Instant, leader: ServerId, figure: Duration) {
-        let period = self.period_at(now);
-        let peak = self.leaders.entry(leader).or_default();
-        *peak = peak.in_period(period);
-        peak.this = peak.this.max(figure);
+        self.0.entry(leader).or_default().note(now, figure);
     }
 
     fn of(&self, now: Instant, leader: ServerId) -> Duration {
-        self.leaders.get(&leader).map(|peak| peak.worst(self.period_at(now))).unwrap_or_default()
+        self.0.get(&leader).map(|worst| worst.lately(now)).unwrap_or_default()
     }
 
     fn shared(&self, now: Instant, faults: usize) -> Duration {
-        let period = self.period_at(now);
-        shared(self.leaders.values().map(|peak| peak.worst(period)), faults)
-    }
-
-    fn period_at(&self, now: Instant) -> u128 {
-        now.0.as_micros() / self.period.as_micros()
-    }
-}
-
-impl Peak {
-    fn in_period(self, period: u128) -> Self {
-        match period.saturating_sub(self.period) {
-            0 => self,
-            1 => Self { period, this: Duration::ZERO, last: self.this },
-            _ => Self { period, ..Self::default() },
-        }
-    }
-
-    fn worst(self, period: u128) -> Duration {
-        let Self { this, last, .. } = self.in_period(period);
-        this.max(last)
+        shared(self.0.values().map(|worst| worst.lately(now)), faults)
     }
 }
 

@@ -11,7 +11,7 @@ use keel_wire::reply::{Declined, Reply};
 use keel_wire::ring::{Asker, ToRing};
 
 use super::errand::{Errand, Step, Troubles, Turn};
-use super::probation::Probation;
+use super::probation::Standing;
 use super::tally::{Tally, Vote};
 use super::{Done, Prepared, Session};
 use crate::{Certified, Error, Trouble};
@@ -37,6 +37,8 @@ pub(crate) struct Update {
     leader: ServerId,
     began: Instant,
     shown: Option<Instant>,
+    /// It tests whether the ring's probation may end.
+    is_test: bool,
     /// What the network alone would make it take.
     network: Duration,
     late: Instant,
@@ -63,6 +65,7 @@ impl Update {
             leader: turn.knowledge.ring(ring).leader(),
             began: now,
             shown: None,
+            is_test: false,
             network,
             late: now + network + turn.knowledge.suspicion.allowed(now, faults),
             resend: now,
@@ -76,18 +79,14 @@ impl Update {
     }
 
     fn begin(&mut self, turn: &mut Turn) {
-        let (now, leader, faults) =
-            (turn.now.instant, self.leader, turn.knowledge.committee(self.ring).faults());
+        let (now, leader) = (turn.now.instant, self.leader);
         let spared = turn.knowledge.ring(self.ring).gate.is_crowded(now)
             && !turn.knowledge.draw().0[0].is_multiple_of(SAMPLE);
         if spared && turn.knowledge.ring(self.ring).gate.is_backed_up(now) {
             self.late = self.late + CROWDED_PATIENCE;
         }
         let untried = turn.knowledge.suspicion.tries(now, leader);
-        let on_probation = turn.knowledge.ring(self.ring).probation.is_some();
-        if !spared && (untried || on_probation || turn.knowledge.suspicion.suspects(now, leader, faults))
-            || !turn.knowledge.is_usable(now, leader)
-        {
+        if !spared && (untried || self.is_wary(turn)) || !turn.knowledge.is_usable(now, leader) {
             return self.submit_to_all(turn);
         }
         self.submit(turn, leader);
@@ -97,6 +96,18 @@ impl Update {
             None => self.gather_votes(turn),
         }
         self.resend = self.late;
+    }
+
+    fn is_wary(&mut self, turn: &mut Turn) -> bool {
+        let (now, leader, faults) =
+            (turn.now.instant, self.leader, turn.knowledge.committee(self.ring).faults());
+        let standing = turn.knowledge.ring(self.ring).probation.next_save(now);
+        self.is_test = standing == Standing::Test;
+        match standing {
+            Standing::Free => turn.knowledge.suspicion.suspects(now, leader, faults),
+            Standing::ShownToAll => true,
+            Standing::Test => false,
+        }
     }
 
     fn submit_to_all(&mut self, turn: &mut Turn) {
@@ -227,9 +238,11 @@ impl Update {
         let sat_on = began_anew && suspicion.is_inexcusable(now, excess, faults);
         let (shared, ring) = (suspicion.excuse(now, faults), turn.knowledge.ring(self.ring));
         if sat_on && !ring.gate.is_crowded(now) {
-            ring.probation = Some(Probation::after(now, excess));
+            ring.probation.sat_on(now, excess);
+        } else if self.is_test && !began_anew {
+            ring.probation.passed_the_test(now);
         } else {
-            ring.probation.take_if(|probation| probation.is_served_by(now, excess, shared));
+            ring.probation.observe(now, excess, shared);
         }
     }
 

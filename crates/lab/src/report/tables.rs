@@ -6,7 +6,7 @@ use std::fmt;
 use super::Report;
 use super::measured::seconds;
 use super::percentiles::Percentiles;
-use super::waits::{Figure, Worst};
+use super::waits::{Figure, Summary, Worst};
 use crate::formats::history::Outcome;
 
 pub(super) struct Table {
@@ -23,7 +23,8 @@ macro_rules! row {
 }
 
 pub(super) fn of(report: &Report) -> Vec<Table> {
-    let shown = [throughput, waits, periods, faults, errors, costs, summary].map(|table| table(report));
+    let shown = [throughput, waits, streams_of_saves, periods, faults, errors, costs, summary]
+        .map(|table| table(report));
     let details =
         [promises, places, streams, leaders, links].map(|table| Table { is_detail: true, ..table(report) });
     shown.into_iter().chain(details).filter(|table| !table.rows.is_empty()).collect()
@@ -140,13 +141,20 @@ fn waits(report: &Report) -> Table {
 }
 
 fn streams(report: &Report) -> Table {
-    let rows = report.waits.streams.iter().flat_map(|each| {
-        [
-            figure(format!("{} {}", each.stream, each.op), &each.wait),
-            figure("  excess of small saves", &each.small_save_excess),
-        ]
-    });
+    let rows =
+        report.waits.streams.iter().map(|each| figure(format!("{} {}", each.stream, each.op), &each.wait));
     table("Waits by stream, in ms", &FIGURE, rows.flatten())
+}
+
+/// Shows whether one stream's burst hurts another's users.
+fn streams_of_saves(report: &Report) -> Table {
+    let rows = report.waits.streams.iter().filter_map(|each| {
+        let mut row = figure(format!("{} {}", each.stream, each.op), &each.small_save_excess)?;
+        let periods = each.small_save_excess.as_ref()?.each_5_s.values();
+        row.push(ms(periods.map(Summary::worst_p99).fold(0.0, f64::max)));
+        Some(row)
+    });
+    table("Small saves' excess by stream, in ms", &[&FIGURE[..], &["in the worst 5 s"]].concat(), rows)
 }
 
 fn main_figures(report: &Report) -> [Option<&Figure>; 3] {

@@ -71,8 +71,7 @@ impl Seat {
             self.bequeath(step, held);
             self.membership.count(held);
             step.pace.count(step.now.instant, self.ring(), held.executed.outcomes.len());
-            self.watch.crowd.count(step.instant(), &held.block);
-            step.throughput.count(step.now.instant, held.executed.outcomes.len(), held.content_bytes);
+            self.crowd.count(step.instant(), &held.block);
             for (request, _) in &held.executed.outcomes {
                 self.settle(step, *request);
             }
@@ -85,7 +84,13 @@ impl Seat {
         let height = self.chain.height();
         self.term.tally.drop_long_before(height);
         self.term.proposed = self.term.proposed.split_off(&height.next());
-        self.term.lead.iter_mut().for_each(|lead| lead.flight.certified(step.instant(), height));
+        if let Some(lead) = &mut self.term.lead {
+            lead.flight.certified(
+                step.instant(),
+                height,
+                step.drag.on_a_save(step.instant(), &self.term.committee),
+            );
+        }
         self.watch.certified(step.instant(), height);
     }
 

@@ -29,17 +29,16 @@ const ENTRY_OVERHEAD: usize = 1024;
 pub(super) struct Held {
     pub block: Arc<Block>,
     pub executed: Executed,
-    pub content_bytes: usize,
     /// The view in which we took it on no quorum's word, if we did.
     pub on_trust: Option<View>,
     weight: usize,
 }
 
 impl Held {
-    pub fn new(block: Arc<Block>, executed: Executed, content_bytes: usize, on_trust: Option<View>) -> Self {
+    pub fn new(block: Arc<Block>, executed: Executed, on_trust: Option<View>) -> Self {
         let encoded = borsh::object_length(&block).expect("counting bytes cannot fail");
         let weight = encoded + ENTRY_OVERHEAD * (4 + block.batch.entries.len());
-        Self { block, executed, content_bytes, on_trust, weight }
+        Self { block, executed, on_trust, weight }
     }
 }
 

@@ -1,8 +1,10 @@
-//! Whether a leader has lately had all in flight that it must.
+//! Whether a ring has more work than its leader can be held to.
 //!
-//! A leader's window may be as small as [`LEAST_WINDOW`], and what does not fit waits or is turned away. So
-//! while the ring certifies that much in the time of one save, only guaranteed requests are held against
-//! the leader. Otherwise any writer could depose it, by bursts.
+//! - A leader's window may be as small as [`LEAST_WINDOW`], and what does not fit waits or is turned away. So
+//!   while the ring certifies that much in the time of one save it is *crowded*, and only guaranteed requests
+//!   are held against the leader. Otherwise any writer could depose it, by bursts.
+//! - It is *overloaded* if its leader then says so too, or if we ourselves cannot keep up. Copies of requests
+//!   would only add to the load, so we take none but the guaranteed. No figure for capacity comes into it.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -10,13 +12,19 @@ use std::time::Duration;
 use keel_machine::Instant;
 use keel_proof::{Block, Entry};
 
+use super::Seat;
 use super::flight::{ENTRY_WEIGHT, LEAST_WINDOW};
+use crate::step::Step;
 
-/// The fewest of the newest final blocks that would fill the window.
+/// A leader says that it is busy for this long after its queue was last long.
+const BUSY_FOR: Duration = Duration::from_millis(500);
+
 #[derive(Default)]
 pub(super) struct Crowd {
+    /// The fewest of the newest final blocks that would fill the window.
     blocks: VecDeque<(Instant, usize)>,
     weight: usize,
+    busy_until: Instant,
 }
 
 impl Crowd {
@@ -32,7 +40,28 @@ impl Crowd {
         }
     }
 
-    pub fn filled_a_window(&self, now: Instant, within: Duration) -> bool {
+    /// We lead, and our queue is long.
+    pub fn queued(&mut self, now: Instant) {
+        self.busy_until = now + BUSY_FOR;
+    }
+
+    pub fn has_queued_lately(&self, now: Instant) -> bool {
+        now < self.busy_until
+    }
+
+    fn filled_a_window(&self, now: Instant, within: Duration) -> bool {
         self.weight >= LEAST_WINDOW && self.blocks.front().is_some_and(|(at, _)| now.since(*at) <= within)
+    }
+}
+
+impl Seat {
+    pub(super) fn is_crowded(&self, step: &Step) -> bool {
+        let now = step.instant();
+        step.drag.is_strained(now) || self.crowd.filled_a_window(now, self.bound(step) * 3 / 2)
+    }
+
+    pub(super) fn is_overloaded(&self, step: &Step) -> bool {
+        step.drag.is_strained(step.instant())
+            || self.peers.says_busy(self.term.leader()) && self.is_crowded(step)
     }
 }

@@ -128,9 +128,7 @@ impl Seat {
     ) {
         let Parcel { block, contents } = parcel;
         pin(step, &block, &executed);
-        let mut content_bytes = 0;
         for (index, chunk, _) in saved_inline(&block, &executed) {
-            content_bytes += contents[index].len();
             step.out.push(Action::Write(Write::Chunk(chunk, contents[index].clone())));
         }
         step.log(self.ring(), SeatRecord::Block(block.clone()));
@@ -138,8 +136,7 @@ impl Seat {
             self.catch_up.fed(step.instant(), block.head.time);
         }
         let height = block.head.height;
-        self.chain
-            .hold(hash, Held::new(block, executed, content_bytes, (!vouched).then_some(self.term.view())));
+        self.chain.hold(hash, Held::new(block, executed, (!vouched).then_some(self.term.view())));
         self.orphans.parent_is_held(hash);
         self.keep_lock();
         self.prepare(step);

@@ -19,9 +19,15 @@ const MOST_WINDOW: usize = 128 * 1024 * 1024;
 /// How much longer than it should a block may take before it is late.
 const LATE_AFTER: Duration = Duration::from_millis(40);
 
-/// A little lateness may be the machines' and not this ring's doing. The window then only grows slowly,
-/// for to shrink it would starve the busiest ring and cure nothing.
+/// A little more may be chance, and the window then only grows slowly.
 const TOLERATED: Duration = Duration::from_millis(100);
+
+/// What a full window may add to a save, on top of the drag.
+pub(super) const QUEUEING: Duration = LATE_AFTER.saturating_add(TOLERATED);
+
+/// The drag is mostly not one ring's doing, so to shrink for it would starve the busiest ring and cure nothing.
+/// Beyond this much, it may well be.
+const MOST_DRAG: Duration = Duration::from_millis(400);
 
 pub(super) struct Flight {
     blocks: VecDeque<Flown>,
@@ -48,10 +54,11 @@ impl Flight {
         self.weight += weight;
     }
 
-    pub fn certified(&mut self, now: Instant, height: Height) {
+    pub fn certified(&mut self, now: Instant, height: Height, drag: Duration) {
         while let Some(block) = self.blocks.pop_front_if(|block| block.height <= height) {
             let took = now.since(block.since);
             self.quickest = Some(self.quickest.map_or(took, |quickest| quickest.min(took)));
+            let took = took.saturating_sub(drag.min(MOST_DRAG));
             let window = if took > self.allowed() + TOLERATED {
                 self.window.saturating_sub(block.weight / 2)
             } else if self.weight > self.window / 2 {
@@ -93,7 +100,7 @@ mod tests {
         for _ in 0..flight.room() / ENTRY_WEIGHT {
             flight.proposed(start, Height(1), ENTRY_WEIGHT);
         }
-        flight.certified(start + Duration::from_millis(ms), Height(1));
+        flight.certified(start + Duration::from_millis(ms), Height(1), Duration::ZERO);
         flight.room()
     }
 

@@ -105,11 +105,13 @@ impl Seat {
             Some(_) if self.is_still_owed(step, &request) => return Ok(()),
             _ => {}
         }
-        // At capacity the leader is timed on the guaranteed share alone, and needs no copies of the rest.
         let following = self.term.leader() != self.me;
         let guaranteed = if following { self.pool.would_guarantee(&author) } else { vouched };
-        let excess = following && step.throughput.at_capacity(step.instant()) && !guaranteed;
+        let excess = following && !guaranteed && self.is_overloaded(step);
         let stranger = !self.is_entitled(step, &update.entry.signed.request);
+        if !following && self.pool.has_a_long_queue() {
+            self.crowd.queued(step.instant());
+        }
         if excess || !self.pool.has_room(&author, stranger, guaranteed) {
             return Err(Declined::Busy);
         }
@@ -209,7 +211,9 @@ impl Seat {
         while let Some((_, request)) = self.pool.to_forward.pop_front_if(|(due, _)| *due <= step.instant()) {
             self.forward(step, request);
         }
-
+        while let Some((_, request)) = self.pool.to_drop.pop_front_if(|(due, _)| *due <= step.instant()) {
+            self.pool.remove(&request);
+        }
         let expired = step.now.time - CLOCK_TOLERANCE;
         self.pool.drop_expired(expired);
         self.waiters.drop_expired(expired);

@@ -13,6 +13,7 @@ mod obey;
 mod propose;
 mod rejoin;
 mod renewal;
+mod rota;
 mod split;
 mod strays;
 mod view_change;
@@ -21,10 +22,10 @@ mod watch;
 
 mod bench;
 mod chain;
-mod credit;
 mod crowd;
 mod flight;
 mod orphans;
+mod patience;
 mod peers;
 mod pool;
 mod tally;
@@ -43,6 +44,7 @@ use keel_wire::{Message, Tag};
 use self::bench::Bench;
 use self::catch_up::CatchUp;
 use self::chain::Chain;
+use self::crowd::Crowd;
 use self::membership::Membership;
 use self::orphans::Orphans;
 use self::peers::Peers;
@@ -75,6 +77,7 @@ pub(crate) struct Seat {
     waiters: Waiters,
     peers: Peers,
     watch: Watch,
+    crowd: Crowd,
     bench: Bench,
     strays: Strays,
     catch_up: CatchUp,
@@ -160,6 +163,7 @@ impl Seat {
             waiters: Waiters::default(),
             peers: Peers::default(),
             watch: Watch::new(step.instant()),
+            crowd: Crowd::default(),
             bench: Bench::default(),
             strays: Strays::default(),
             catch_up: CatchUp::default(),
@@ -254,10 +258,18 @@ impl Seat {
     pub fn poll(&mut self, step: &mut Step) {
         self.execute_ready(step);
         self.propose(step);
+        if self.watch.next_look.take_if(|due| *due <= step.instant()).is_some() && self.may_vote(step) {
+            self.tick_watch(step, false);
+        }
     }
 
     pub fn deadline(&self) -> Option<Instant> {
-        if self.orphans.any_ready() { Some(Instant::default()) } else { self.next_proposal() }
+        let at_once = self.has_blocks_to_execute().then(Instant::default);
+        at_once.or_else(|| self.next_proposal().into_iter().chain(self.watch.next_look).min())
+    }
+
+    pub fn has_blocks_to_execute(&self) -> bool {
+        self.orphans.any_ready()
     }
 
     /// `stalled` says that this server itself has just been unable to run.
@@ -281,6 +293,7 @@ impl Seat {
             view: self.term.view(),
             certified: self.chain.height(),
             fit: self.may_vote(step) && !self.catch_up.is_copying() && !self.membership.stopping,
+            busy: self.crowd.has_queued_lately(step.instant()),
             stocked: self.membership.stocktaking.filter(|found| found.lacking == 0).map(|found| found.epoch),
         }
     }

@@ -64,6 +64,10 @@ impl Peers {
         self.heard.get(&server).is_some_and(|heard| now.since(heard.at) <= SILENCE)
     }
 
+    pub fn says_busy(&self, server: ServerId) -> bool {
+        self.heard.get(&server).is_some_and(|heard| heard.latest.busy)
+    }
+
     pub fn stocked(&self, server: ServerId) -> Option<Epoch> {
         self.heard.get(&server)?.latest.stocked
     }

@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use keel_machine::Instant;
+use keel_machine::{Instant, Turns};
 use keel_proof::{PublicKey, RequestKey, ServerId, Time};
 use keel_wire::ring::{ToMember, Update};
 
@@ -47,15 +47,15 @@ pub(super) struct Pool {
     bytes: usize,
     strangers: usize,
     guaranteed: usize,
-    /// For the leader: each user's requests in order of arrival, and whose turn it is.
-    queues: BTreeMap<PublicKey, VecDeque<RequestKey>>,
-    turns: VecDeque<PublicKey>,
-    queued: usize,
+    /// For the leader: what waits to be proposed.
+    queue: Turns<PublicKey, RequestKey>,
     urgent: VecDeque<RequestKey>,
     hurried: BTreeMap<ServerId, usize>,
-    /// For the others: requests still to be forwarded, and those on which the leader's clock runs.
+    /// For the others: requests still to be forwarded, those on which the leader's clock runs, and those that
+    /// it was excused. These are kept a little longer, in case it is about to be replaced.
     pub to_forward: VecDeque<(Instant, RequestKey)>,
     timed: [VecDeque<(Instant, RequestKey)>; 2],
+    pub to_drop: VecDeque<(Instant, RequestKey)>,
 }
 
 impl Pending {
@@ -98,9 +98,9 @@ impl Pool {
         if guaranteed {
             return self.bytes < POOL_BYTES;
         }
-        let queued = self.queues.get(user).map_or(0, VecDeque::len);
-        let within_share = self.queued < 2 * QUEUE && queued <= QUEUE / (2 * self.queues.len().max(1));
-        (self.queued < QUEUE || within_share) && self.bytes < POOL_BYTES * 3 / 4
+        let share = QUEUE / (2 * self.queue.senders().max(1));
+        let within_share = self.queue.len() < 2 * QUEUE && self.queue.len_of(user) <= share;
+        (self.queue.len() < QUEUE || within_share) && self.bytes < POOL_BYTES * 3 / 4
     }
 
     pub fn insert(&mut self, request: RequestKey, update: Update, stranger: bool) {
@@ -142,13 +142,7 @@ impl Pool {
     pub fn enqueue(&mut self, request: RequestKey) {
         let pending = self.requests.get_mut(&request).expect("only a pooled request is queued");
         pending.queued = true;
-        let author = pending.author();
-        let queue = self.queues.entry(author).or_default();
-        if queue.is_empty() {
-            self.turns.push_back(author);
-        }
-        queue.push_back(request);
-        self.queued += 1;
+        self.queue.push(pending.author(), request);
     }
 
     /// Moves a request ahead of the queue, because a member is timing us on it.
@@ -173,7 +167,11 @@ impl Pool {
     }
 
     pub fn any_queued(&self) -> bool {
-        self.queued > 0
+        !self.queue.is_empty()
+    }
+
+    pub fn has_a_long_queue(&self) -> bool {
+        self.queue.len() >= QUEUE / 2
     }
 
     pub fn any_hurried(&self) -> bool {
@@ -182,24 +180,11 @@ impl Pool {
 
     pub fn dequeue(&mut self) -> Option<RequestKey> {
         loop {
-            let request = self.urgent.pop_front().or_else(|| self.next_in_turn())?;
+            let request = self.urgent.pop_front().or_else(|| self.queue.pop().map(|(_, request)| request))?;
             if self.requests.get_mut(&request).is_some_and(|pending| std::mem::take(&mut pending.queued)) {
                 return Some(request);
             }
         }
-    }
-
-    fn next_in_turn(&mut self) -> Option<RequestKey> {
-        let author = self.turns.pop_front()?;
-        let queue = self.queues.get_mut(&author).expect("only users with a queue have a turn");
-        let request = queue.pop_front();
-        if queue.is_empty() {
-            self.queues.remove(&author);
-        } else {
-            self.turns.push_back(author);
-        }
-        self.queued -= 1;
-        request
     }
 
     /// Forgets who was told of what, for a new leader.
@@ -207,9 +192,8 @@ impl Pool {
         self.requests.values_mut().for_each(|pending| (pending.queued, pending.hurried_by) = (false, None));
         self.urgent.clear();
         self.hurried.clear();
-        self.queues.clear();
-        self.turns.clear();
-        self.queued = 0;
+        self.queue = Turns::default();
+        self.to_drop.clear();
         self.to_forward.clear();
         self.timed = Default::default();
     }

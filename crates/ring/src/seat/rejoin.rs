@@ -153,7 +153,7 @@ impl Seat {
             && saved_inline(&block, &executed).all(|(_, chunk, _)| step.context.disk.keeps(&chunk))
         {
             pin(step, &block, &executed);
-            self.chain.hold(hash, Held::new(block, executed, 0, None));
+            self.chain.hold(hash, Held::new(block, executed, None));
             self.keep_lock();
             self.finalize_known(step);
         }

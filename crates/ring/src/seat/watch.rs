@@ -6,9 +6,8 @@
 //! - the leader has fallen silent, has resigned, or was caught cheating;
 //! - a new view does not begin, or certifies nothing.
 //!
-//! The bound is made from configured delays, so no member can stretch it by being slow. Only a run of
-//! more than f failed leaders does, for then the fault is not theirs. The stretch ends as soon as
-//! votes are seen to flow at their usual pace, or the next liar to lead would have all of it to play with.
+//! The bound is made from the configured delays and our own [`crate::drag`], so no leader can stretch it by
+//! being slow. It may be overstepped for a moment: see [`super::patience`].
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -18,17 +17,17 @@ use keel_proof::{Height, RequestKey, ServerId, View};
 use keel_wire::ring::{Progress, ToMember};
 
 use super::Seat;
-use super::credit::Credit;
-use super::crowd::Crowd;
+use super::flight::QUEUEING;
+use super::patience::Patience;
 use super::peers::SILENCE;
 use super::propose::HEARTBEAT;
-use crate::step::Step;
+use crate::step::{Step, delay_to};
 
-/// For queues, batching and scheduling. A malicious leader can add about this much to a save.
-const SLACK: Duration = Duration::from_millis(100);
+/// For batching and scheduling. A malicious leader can add about this much to a save.
+const SLACK: Duration = Duration::from_millis(60);
 
-/// Other leaders being late too excuses no more than this. Each ring may have f liars of its own.
-const INEXCUSABLE: Duration = Duration::from_secs(3);
+/// How long we keep a request that the leader is excused, in case it is replaced for another.
+const KEPT_IF_EXCUSED: Duration = Duration::from_secs(1);
 
 const COMPLAINT_LIFE: Duration = Duration::from_millis(1500);
 
@@ -38,21 +37,6 @@ const COMPLAINT_SPACING: Duration = Duration::from_millis(200);
 const START_GRACE: Duration = Duration::from_secs(2);
 const ROLL_GRACE: Duration = Duration::from_secs(1);
 
-/// The home member must be fit for this long before it is asked to lead again.
-const HOME_PROBATION: Duration = Duration::from_secs(2);
-
-/// Each time this long passes with no change of view, one failed leader is forgotten.
-const CALM: Duration = Duration::from_secs(5);
-
-/// All failed leaders are forgotten once any block that we timed for this long was certified in good time.
-/// A leader can make some slow, by keeping them from some members, and must not earn a stretch by that.
-const BRISK: Duration = Duration::from_millis(750);
-
-/// What is added to every timeout after f+1, f+2 and more failed leaders. It is added, and capped low,
-/// because the next f leaders may be liars who each use all of it.
-const STRETCHES: [Duration; 3] =
-    [Duration::from_millis(400), Duration::from_millis(1200), Duration::from_millis(2800)];
-
 pub(super) struct Watch {
     complaints: BTreeMap<ServerId, (View, Instant)>,
     opened: Instant,
@@ -61,15 +45,10 @@ pub(super) struct Watch {
     last_certified: Instant,
     /// Since when a new view has owed its first certificate. Beginning late earns its leader no more time.
     unproven_since: Option<Instant>,
-    failed_leaders: usize,
-    credit: Credit,
-    pub crowd: Crowd,
+    patience: Patience,
+    /// When the oldest guaranteed request falls due or patience with it runs out, which may be between two ticks.
+    pub next_look: Option<Instant>,
     next_relay: Instant,
-    calm_since: Instant,
-    /// One block at a time is timed, from our prepare vote, so the leader's own delays do not count.
-    timed_block: Option<(Height, Instant)>,
-    /// Since when blocks have been timed, and the least that one took.
-    pace: Option<(Instant, Duration)>,
     resigned: bool,
     /// It proposed an invalid block, so resigning or falling silent does not shorten its time on the bench.
     pub cheated: bool,
@@ -85,13 +64,9 @@ impl Watch {
             excused_until: now,
             last_certified: now,
             unproven_since: None,
-            credit: Credit::full(now),
-            crowd: Crowd::default(),
+            patience: Patience::default(),
+            next_look: None,
             next_relay: now,
-            failed_leaders: 0,
-            calm_since: now,
-            timed_block: None,
-            pace: None,
             resigned: false,
             cheated: false,
             led: false,
@@ -106,23 +81,20 @@ impl Watch {
 
     /// An epoch may begin under a leader that was deposed, which must not inherit a stretched bound.
     pub fn epoch_began(&mut self) {
-        self.failed_leaders = 0;
+        self.patience.forget_failures();
         self.unproven_since = None;
         self.complaints.clear();
         self.resigned = false;
     }
 
     pub fn prepared(&mut self, now: Instant, height: Height) {
-        self.timed_block.get_or_insert((height, now));
+        self.patience.prepared(now, height);
     }
 
     pub fn certified(&mut self, now: Instant, height: Height) {
         self.last_certified = now;
         self.unproven_since = None;
-        if let Some((_, at)) = self.timed_block.take_if(|(timed, _)| *timed <= height) {
-            let (_, quickest) = self.pace.get_or_insert((at, Duration::MAX));
-            *quickest = now.since(at).min(*quickest);
-        }
+        self.patience.certified(now, height);
     }
 
     pub fn view_began(&mut self, now: Instant) {
@@ -138,8 +110,13 @@ impl Watch {
         self.unproven_since = self.unproven_since.and(Some(now));
     }
 
-    fn waited(&self, now: Instant, since: Instant) -> Duration {
-        now.since(since.max(self.excused_until))
+    pub fn undisturbed_for(&self, now: Instant) -> Duration {
+        now.since(self.excused_until)
+    }
+
+    /// When the clock began on something that has been owed since then.
+    fn clock_from(&self, owed: Instant) -> Instant {
+        owed.max(self.excused_until)
     }
 }
 
@@ -181,32 +158,23 @@ impl Seat {
             // No leader could have done better.
             return self.watch.excuse(now);
         }
-        self.forget_failures(step);
+        if self.watch.patience.take_pace().is_some_and(|quickest| quickest <= self.save_time(step) + SLACK)
+            && !step.drag.is_strained(now)
+        {
+            self.watch.patience.forget_failures();
+        }
         if changing_alone {
             self.watch.excuse(now);
         } else if self.should_resign() {
             step.rare(self.ring(), "resigned");
             self.complain(step, self.term.view().next());
-        } else if self.leader_has_failed(step) {
+        } else if let Some(grievance) = self.grievance(step) {
+            if self.watch.complaint(now, self.me) <= self.term.view() {
+                step.rare(self.ring(), grievance);
+            }
             self.complain(step, self.next_good_view(step));
         } else if let Some(view) = self.view_for_strays(now).into_iter().chain(self.home_view(step)).min() {
             self.complain(step, view);
-        }
-    }
-
-    fn forget_failures(&mut self, step: &Step) {
-        let now = step.instant();
-        if now.since(self.watch.calm_since) > CALM + self.stretch() * 10 {
-            self.watch.calm_since = now;
-            self.watch.failed_leaders = self.watch.failed_leaders.saturating_sub(1);
-        }
-        let last_certified = self.watch.last_certified;
-        if let Some((_, quickest)) =
-            self.watch.pace.take_if(|(since, _)| last_certified.since(*since) >= BRISK)
-            && quickest <= self.save_time(step) + SLACK / 2
-            && !step.throughput.at_capacity(now)
-        {
-            self.watch.failed_leaders = 0;
         }
     }
 
@@ -220,65 +188,71 @@ impl Seat {
         1 + self.others().filter(|server| self.term.changes.entered(*server) >= self.term.view()).count()
     }
 
-    fn leader_has_failed(&mut self, step: &mut Step) -> bool {
-        let now = step.instant();
-        let usual = self.save_time(step) + SLACK;
-        let bound = usual + self.stretch();
-        let cheated = self.watch.cheated || self.is_convicted(self.term.leader());
-        if cheated || self.watch.resigned || self.leader_is_silent(now) {
-            return true;
+    /// Why the leader should go, if it should.
+    fn grievance(&mut self, step: &mut Step) -> Option<&'static str> {
+        let (now, bound, stretch) = (step.instant(), self.bound(step), self.watch.patience.stretch());
+        if self.watch.cheated || self.is_convicted(self.term.leader()) {
+            Some("complained of a leader that cheated")
+        } else if self.watch.resigned || self.leader_is_silent(now) {
+            Some("complained of a leader that is gone")
+        } else if self.term.promise.tip.is_none() {
+            let late = self.watch.undisturbed_for(now) > bound * 3 / 2 + stretch;
+            late.then_some("complained of a view that did not begin")
+        } else {
+            let bound = if self.is_overloaded(step) { bound + QUEUEING } else { bound };
+            self.is_too_late(step, bound).then_some("complained of a leader that is late")
         }
-        if self.term.promise.tip.is_none() {
-            return self.watch.waited(now, Instant::default()) > bound + usual / 2;
-        }
-        if self.watch.unproven_since.is_some_and(|since| now.since(since) > bound + usual)
-            && step.throughput.is_alone_in_being_late(now, self.term.leader())
-            && !step.throughput.at_capacity(now)
-        {
-            return true;
-        }
-        let overdue = self.overdue_request(step, bound);
-        let lateness = overdue.map_or(Duration::ZERO, |(_, lateness)| lateness);
-        let covered = self.watch.credit.covers(now, lateness);
-        let pending = overdue.and_then(|(request, _)| self.pool.get(&request));
-        if let Some(pending) = pending.filter(|_| self.watch.next_relay <= now) {
-            self.watch.next_relay = now + COMPLAINT_SPACING;
-            self.broadcast(step, pending.forward());
-        }
-        let heartbeat = self.watch.waited(now, self.watch.last_certified + HEARTBEAT).saturating_sub(bound);
-        let late = !heartbeat.is_zero() || !covered || pending.is_some_and(|pending| pending.guaranteed);
-        late && (step.throughput.is_alone_in_being_late(now, self.term.leader())
-            || lateness.max(heartbeat) > INEXCUSABLE)
     }
 
-    /// A quorum is being heard meanwhile, so little of the stretch is needed.
     fn leader_is_silent(&self, now: Instant) -> bool {
         let last_fit = self.peers.last_fit(self.term.leader()).unwrap_or_default();
         self.term.leader() != self.me
-            && self.watch.waited(now, last_fit) > SILENCE + self.stretch().min(STRETCHES[0])
+            && now.since(self.watch.clock_from(last_fit)) > SILENCE + self.watch.patience.with_silence()
     }
 
-    /// A request that the leader is late with and has no excuse for, a guaranteed one if any, and by how much.
-    fn overdue_request(&mut self, step: &Step, bound: Duration) -> Option<(RequestKey, Duration)> {
+    fn is_too_late(&mut self, step: &mut Step, bound: Duration) -> bool {
         let now = step.instant();
-        let at_capacity = step.throughput.at_capacity(now);
-        let crowded = at_capacity || self.watch.crowd.filled_a_window(now, bound + SLACK);
-        // At capacity the pipeline itself runs late, through no fault of the leader's.
-        let bound = if at_capacity { bound * 3 } else { bound };
-        for guaranteed in [true, false] {
-            while let Some(&(at, request)) = self.pool.timed(guaranteed).front() {
-                let lateness = self.watch.waited(now, at).saturating_sub(bound);
-                if lateness.is_zero() {
-                    break;
-                }
-                if (guaranteed || !crowded) && self.is_still_owed(step, &request) {
-                    return Some((request, lateness));
-                }
-                self.pool.timed(guaranteed).pop_front();
+        let [other, guaranteed] = [false, true].map(|kind| self.first_due(step, kind, bound));
+        let overdue = guaranteed.into_iter().chain(other).find(|(due, _)| *due < now);
+        if let Some(pending) = overdue.and_then(|(_, request)| self.pool.get(&request))
+            && self.watch.next_relay <= now
+        {
+            self.watch.next_relay = now + COMPLAINT_SPACING;
+            self.broadcast(step, pending.forward());
+        }
+        let heartbeat = self.watch.clock_from(self.watch.last_certified + HEARTBEAT) + bound;
+        let proof = self.watch.unproven_since.map(|since| since + bound * 3 / 2);
+        let strictly_due =
+            guaranteed.map(|(due, _)| due).into_iter().chain(proof).fold(heartbeat, Instant::min);
+        let otherwise_due = other.map_or(now, |(due, _)| due);
+
+        let patience = &mut self.watch.patience;
+        patience.spend(now, now.since(otherwise_due), now.since(strictly_due));
+        let [other_left, left] = [false, true].map(|kind| patience.left(kind));
+        let next_look = if now <= strictly_due { strictly_due } else { now + left };
+        let too_late = strictly_due < now && left.is_zero();
+        self.watch.next_look = (!too_late).then(|| next_look + Duration::from_millis(1));
+        too_late || otherwise_due < now && other_left.is_zero()
+    }
+
+    /// The request of this kind that the leader has owed for longest, and when it is due.
+    fn first_due(&mut self, step: &Step, guaranteed: bool, bound: Duration) -> Option<(Instant, RequestKey)> {
+        let now = step.instant();
+        self.pool.timed(guaranteed).front()?;
+        let excused = !guaranteed && self.is_crowded(step);
+        loop {
+            let &(forwarded, request) = self.pool.timed(guaranteed).front()?;
+            let due = self.watch.clock_from(forwarded) + bound;
+            if now <= due || !excused && self.is_still_owed(step, &request) {
+                return Some((due, request));
+            }
+            self.pool.timed(guaranteed).pop_front();
+            if excused {
+                self.pool.to_drop.push_back((now + KEPT_IF_EXCUSED, request));
+            } else {
                 self.pool.remove(&request);
             }
         }
-        None
     }
 
     fn may_complain(&self, now: Instant) -> bool {
@@ -293,35 +267,6 @@ impl Seat {
         }
     }
 
-    /// The next view whose leader is fit and not on the bench; failing that, fit; failing that, the next.
-    fn next_good_view(&self, step: &Step) -> View {
-        let now = step.instant();
-        let leader = |view: &View| self.term.committee.leader(*view).server;
-        let fit = |view: &View| leader(view) == self.me || self.peers.fit_for(now, leader(view)).is_some();
-        let good = self.coming_views().find(|view| fit(view) && !self.is_barred(now, leader(view)));
-        good.or_else(|| self.coming_views().find(fit)).unwrap_or(self.term.view().next())
-    }
-
-    /// The home member's next view, if it is time for it to lead again.
-    fn home_view(&self, step: &Step) -> Option<View> {
-        let (now, home) = (step.instant(), self.term.committee.members[0].server);
-        let fit = home == self.me || self.peers.fit_for(now, home) >= Some(HOME_PROBATION);
-        let settled =
-            self.term.promise.tip.is_some() && self.watch.waited(now, Instant::default()) > HOME_PROBATION;
-        let due = fit && settled && !self.is_barred(now, home);
-        self.coming_views().find(|view| due && self.term.committee.leader(*view).server == home)
-    }
-
-    pub(super) fn is_barred(&self, now: Instant, server: ServerId) -> bool {
-        self.bench.holds(now, server) || self.is_convicted(server)
-    }
-
-    /// One view for each member but the present leader.
-    fn coming_views(&self) -> impl Iterator<Item = View> {
-        let views = std::iter::successors(Some(self.term.view().next()), |view| Some(view.next()));
-        views.take(self.term.committee.members.len() - 1)
-    }
-
     /// Benches the leader that `next` replaces, unless the ring is only going home or fetching a stray.
     pub(super) fn judge_outgoing_leader(&mut self, step: &mut Step, next: View) {
         let (now, leader) = (step.instant(), self.term.leader());
@@ -331,24 +276,20 @@ impl Seat {
             step.rare(self.ring(), "deposed a leader");
             let absent =
                 self.watch.resigned || leader == self.me || self.peers.fit_for(now, leader).is_none();
-            self.bench.depose(now, leader, absent && !self.watch.cheated);
-            let most = self.term.committee.faults() + STRETCHES.len();
-            self.watch.failed_leaders = (self.watch.failed_leaders + 1).min(most);
+            let negligent = !absent || self.watch.cheated;
+            self.bench.depose(now, leader, !negligent);
+            self.watch.patience.leader_failed(self.term.committee.faults(), negligent);
         }
-        if self.term.committee.leader(next).server != leader {
-            self.watch.credit = Credit::full(now);
-        }
+        self.watch.patience.view_changed(self.term.committee.leader(next).server != leader);
         self.watch.led |= leader == self.me;
         (self.watch.resigned, self.watch.cheated) = (false, false);
-        (self.watch.timed_block, self.watch.pace) = (None, None);
-        self.watch.calm_since = now;
         self.watch.unproven_since = Some(now);
         self.watch.excused_until = now;
     }
 
-    fn stretch(&self) -> Duration {
-        let excess = self.watch.failed_leaders.saturating_sub(self.term.committee.faults());
-        STRETCHES.into_iter().take(excess).next_back().unwrap_or_default()
+    /// How long a request may take from when we forward it.
+    pub(super) fn bound(&self, step: &Step) -> Duration {
+        self.save_time(step) + SLACK + step.drag.on_a_save(step.instant(), &self.term.committee)
     }
 
     /// From our sending a request to our holding its certificate, if the f nearest members are silent.
@@ -362,8 +303,6 @@ impl Seat {
     }
 
     pub(super) fn delay_to(&self, step: &Step, server: ServerId) -> Duration {
-        let directory = &step.context.directory;
-        let site = |server| directory.servers.get(&server).map(|server| server.site);
-        site(self.me).zip(site(server)).map_or(SLACK, |(here, there)| directory.delay(here, there))
+        delay_to(step.context, server).unwrap_or(SLACK)
     }
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use keel_machine::{Event, Input};
 use keel_proof::{Certificate, Head, Member, Phase, ServerId, Succession, View};
 use keel_wire::admin::{Activity, Stocktaking};
-use keel_wire::ring::{Progress, Standing, ToRing};
+use keel_wire::ring::{Progress, Standing};
 
 use crate::peers::{RING, SPARE, key};
 use crate::stage::{MOMENT, Stage};
@@ -56,9 +56,10 @@ fn m2_m3_a_leaver_keeps_its_data_and_key_until_the_next_epoch_has_a_head_and_all
         view: View(0),
         certified: last.height,
         fit: true,
+        busy: false,
         stocked: Some(epoch),
     };
-    [0, 2, 3].into_iter().for_each(|member| stage.receive(member, ToRing::Pulse(vec![stocked])));
+    [0, 2, 3].into_iter().for_each(|member| stage.pulse(member, stocked));
     stage.answer(&[0], Standing { successions, certificate: Some(certificate), ..stage.standing() });
     stage.run_for(MOMENT);
     assert!(stage.noticed("entered a new epoch") && !stage.noticed("left the ring") && has_first_key(&stage));
@@ -67,7 +68,7 @@ fn m2_m3_a_leaver_keeps_its_data_and_key_until_the_next_epoch_has_a_head_and_all
     stage.peers.rules.committee = next.into();
     let certificate = Some(Certificate(stage.peers.quorum(&[0, 2, 3], Phase::Commit, 0, &first)));
     for (members, leaves) in [(&[0, 2][..], false), (&[0, 2, 3], true)] {
-        members.iter().for_each(|member| stage.receive(*member, ToRing::Pulse(vec![stocked])));
+        members.iter().for_each(|member| stage.pulse(*member, stocked));
         stage.answer(&[0], Standing { certificate: certificate.clone(), ..stage.standing() });
         stage.run_for(MOMENT);
         assert_eq!((stage.noticed("left the ring"), has_first_key(&stage)), (leaves, !leaves));

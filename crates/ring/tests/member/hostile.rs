@@ -5,7 +5,7 @@ use std::sync::Arc;
 use keel_machine::{Action, Peer};
 use keel_proof::catalog::{Record, User};
 use keel_proof::{Block, Command, Epoch, Height, Op, Order, ServerId, Succession, VersionNumber, View};
-use keel_wire::ring::{Parcel, Progress, Standing, ToMember, ToRing, Update};
+use keel_wire::ring::{Parcel, Progress, Standing, ToMember, Update};
 
 use crate::peers::{RING, SECONDARY, futile, key, rekey};
 use crate::stage::{MOMENT, Stage};
@@ -54,9 +54,10 @@ fn a_secondary_cannot_draw_a_members_inquiries() {
         view: View(0),
         certified: Height(9),
         fit: true,
+        busy: false,
         stocked: None,
     };
-    stage.receive(SECONDARY, ToRing::Pulse(vec![boast]));
+    stage.pulse(SECONDARY, boast);
     stage.run_for(MOMENT);
     let liar = Peer::Server(ServerId(SECONDARY));
     assert!(!stage.actions.iter().any(|action| matches!(action, Action::Send(to, _) if *to == liar)));

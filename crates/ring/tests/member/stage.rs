@@ -14,7 +14,7 @@ use keel_proof::{ServerId, View};
 use keel_ring::{Primary, first_record};
 use keel_wire::admin::{Activity, Instruction};
 use keel_wire::reply::Reply;
-use keel_wire::ring::{Asker, Progress, Standing, ToMember, ToRing, Update, ViewChange, Vote};
+use keel_wire::ring::{Asker, Echo, Progress, Standing, ToMember, ToRing, Update, ViewChange, Vote};
 use keel_wire::tree::ToTree;
 use keel_wire::{Message, Tag};
 
@@ -38,6 +38,7 @@ pub struct Stage {
     pub blocks_are_withheld: bool,
     /// What the others' pulses say that they have made final.
     pub claimed_height: Height,
+    pub all_say_busy: bool,
     me: u32,
     member: Primary,
     sync: Option<Ticket>,
@@ -95,6 +96,7 @@ impl Stage {
             disk_is_stuck: false,
             blocks_are_withheld: false,
             claimed_height: Height(0),
+            all_say_busy: false,
             sync: None,
             peers,
             now,
@@ -119,10 +121,17 @@ impl Stage {
         for _ in 0..time.div_duration_f64(STEP) as u32 {
             self.now = Now { instant: self.now.instant + STEP, time: self.now.time + STEP };
             let certified = self.claimed_height;
-            let progress =
-                Progress { ring: RING, epoch: Epoch(0), view: View(0), certified, fit: true, stocked: None };
+            let progress = Progress {
+                ring: RING,
+                epoch: Epoch(0),
+                view: View(0),
+                certified,
+                fit: true,
+                busy: self.all_say_busy,
+                stocked: None,
+            };
             for other in self.others() {
-                self.receive(other, ToRing::Pulse(vec![progress]));
+                self.pulse(other, progress);
             }
         }
     }
@@ -133,6 +142,10 @@ impl Stage {
 
     pub fn receive(&mut self, from: u32, message: ToRing) {
         self.handle(Input::Message(Peer::Server(ServerId(from)), Message::Ring(message)));
+    }
+
+    pub fn pulse(&mut self, from: u32, progress: Progress) {
+        self.receive(from, ToRing::Pulse(vec![progress], Echo::default()));
     }
 
     pub fn hear(&mut self, from: u32, message: ToMember) {

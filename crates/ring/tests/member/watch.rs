@@ -84,10 +84,11 @@ fn an_order_earns_its_bearer_a_share_only_until_it_is_carried_out() {
     }
 }
 
-/// The leader keeps the ring at capacity with requests of its own.
+/// The leader keeps the ring full with requests of its own, and says that it is busy.
 #[test]
 fn within_a_users_fair_share_being_busy_stops_no_clock() {
     let (mut stage, mut tip) = settled();
+    stage.all_say_busy = true;
     let censored = request(&mut stage);
     let flood = stage.block_of(&tip, 0, vec![futile(); 1000]);
     tip = stage.block_of(&flood, 0, vec![futile(); 1000]);

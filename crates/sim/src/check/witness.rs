@@ -113,7 +113,7 @@ impl Witness {
                 self.parents.insert(parcel.block.head.hash(), parcel.block.head.parent);
                 return Ok(());
             }
-            Message::Ring(ToRing::Pulse(rings)) => {
+            Message::Ring(ToRing::Pulse(rings, _)) => {
                 self.last_fit.extend(rings.iter().filter(|it| it.fit).map(|it| ((server, it.ring), now)));
                 for progress in rings {
                     let (at, height) = self.last_rise.entry((server, progress.ring)).or_default();

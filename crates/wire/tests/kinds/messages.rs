@@ -33,6 +33,7 @@ fn to_ring(pins: &mut Pins) {
         view: VIEW,
         certified: HEIGHT,
         fit: true,
+        busy: false,
         stocked: Some(Epoch(1)),
     };
     let instruction =
@@ -42,7 +43,7 @@ fn to_ring(pins: &mut Pins) {
         ToRing::Await { asker: ASKER, request: REQUEST, early: true },
         ToRing::Attest { ring: RING, nonce: HASH },
         ToRing::Member { ring: RING, epoch: EPOCH, message: ToMember::Complain(VIEW) },
-        ToRing::Pulse(vec![progress]),
+        ToRing::Pulse(vec![progress], Echo { mine: 7, yours: Some(8) }),
         ToRing::Survey(TAG),
         ToRing::Obey(TAG, Box::new(instruction)),
     ]);

@@ -15,7 +15,9 @@ use crate::scene::Scene;
 pub(super) fn forge(scene: &mut Scene, message: &mut Message) {
     match message {
         Message::Ring(ToRing::Member { ring, message, .. }) => to_member(scene, *ring, message),
-        Message::Ring(ToRing::Pulse(rings)) => {
+        Message::Ring(ToRing::Pulse(rings, echo)) => {
+            // It makes the network seem slow, to earn a leader more time.
+            echo.yours = Some(0);
             if let Some(progress) = scene.dice.pick(rings) {
                 progress.certified = Height(progress.certified.0.saturating_add(1000));
                 progress.view = View(progress.view.0.saturating_add(scene.dice.below(2) as u64));
