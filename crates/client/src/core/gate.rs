@@ -67,10 +67,13 @@ impl Gate {
     }
 
     /// f+1 members have turned an update away.
-    /// Unless the leader is among them, the ring can take more updates, but not more copies of them.
-    pub fn turned_away(&mut self, now: Instant, by_leader: bool) {
+    pub fn turned_away(&mut self, now: Instant) {
         self.crowded = Some(now);
-        if by_leader && self.narrowed.is_none_or(|at| now.since(at) > NARROWING_SPACING) {
+    }
+
+    /// The leader has. Its word counts only while the others bear it out.
+    pub fn turned_away_by_leader(&mut self, now: Instant) {
+        if self.is_crowded(now) && self.narrowed.is_none_or(|at| now.since(at) > NARROWING_SPACING) {
             self.narrowed = Some(now);
             self.width = (self.open.min(self.width) * 3 / 4).max(LEAST_WIDTH);
         }
@@ -82,7 +85,7 @@ impl Gate {
     }
 
     pub fn is_crowded(&self, now: Instant) -> bool {
-        self.is_backed_up(now) || self.crowded.is_some_and(|at| now.since(at) < CROWDED)
+        self.crowded.is_some_and(|at| now.since(at) < CROWDED)
     }
 }
 

@@ -1,7 +1,7 @@
 //! A ring whose leader sat on a save until the other members were told.
 //!
 //! Such a save costs the network twice over, so it must stay among the slowest 1%. So the ring's saves go to
-//! every member, whoever leads it, since the next may be an accomplice.
+//! a witness too, whoever leads it, since the next may be an accomplice. If one is sat on even so, they go to all.
 //!
 //! Letting that lapse would not do: a busy client has many saves open by the time it finds out that the leader
 //! is at it again. So one save goes alone first, as a test. A leader that passes the test and then relapses
@@ -28,38 +28,44 @@ pub(crate) struct Probation {
 struct Term {
     until: Instant,
     saves_left: u32,
+    scrutiny: Scrutiny,
     /// While it may all have been a coincidence: the excess of the save that was sat on.
     doubted: Option<Duration>,
     usual: Duration,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Standing {
+pub(crate) enum Scrutiny {
     Free,
+    Witnessed,
     ShownToAll,
     Test,
 }
 
 impl Probation {
     /// How the next save goes.
-    pub fn next_save(&mut self, now: Instant) -> Standing {
-        let Some(term) = &mut self.term else { return Standing::Free };
+    pub fn next_save(&mut self, now: Instant) -> Scrutiny {
+        let Some(term) = &mut self.term else { return Scrutiny::Free };
         term.saves_left = term.saves_left.saturating_sub(1);
         if term.saves_left > 0 || now < term.until {
-            return Standing::ShownToAll;
+            return term.scrutiny;
         }
         (term.saves_left, term.doubted) = (SAVES_PER_TEST[1], None);
-        Standing::Test
+        Scrutiny::Test
     }
 
-    pub fn sat_on(&mut self, now: Instant, excess: Duration) {
+    pub fn sat_on(&mut self, now: Instant, excess: Duration, witnessed: bool) {
         let relapse = self.released.is_some_and(|at| now.since(at) < TERM);
-        self.term.get_or_insert(Term {
+        let term = self.term.get_or_insert(Term {
+            scrutiny: Scrutiny::Witnessed,
             until: now + if relapse { TERM_AFTER_RELAPSE } else { TERM },
             saves_left: SAVES_PER_TEST[0],
             doubted: (!relapse).then_some(excess),
             usual: Duration::ZERO,
         });
+        if witnessed {
+            term.scrutiny = Scrutiny::ShownToAll;
+        }
     }
 
     pub fn passed_the_test(&mut self, now: Instant) {
@@ -92,13 +98,13 @@ mod tests {
         let [excess, shared] = [excess_ms, shared_ms].map(Duration::from_millis);
         (1..=1000).find(|_| {
             probation.observe(now, excess, shared);
-            probation.next_save(now) == Standing::Test
+            probation.next_save(now) == Scrutiny::Test
         })
     }
 
     fn caught() -> Probation {
         let mut probation = Probation::default();
-        probation.sat_on(at(0), SAT_ON);
+        probation.sat_on(at(0), SAT_ON, false);
         probation
     }
 
@@ -106,9 +112,9 @@ mod tests {
     fn only_a_test_ends_it() {
         let mut probation = caught();
         assert_eq!(tested_after(&mut probation, at(5), 10, 0), Some(SAVES_PER_TEST[0]));
-        assert_eq!(probation.next_save(at(5)), Standing::ShownToAll);
+        assert_eq!(probation.next_save(at(5)), Scrutiny::Witnessed);
         probation.passed_the_test(at(5));
-        assert_eq!(probation.next_save(at(5)), Standing::Free);
+        assert_eq!(probation.next_save(at(5)), Scrutiny::Free);
     }
 
     #[test]
@@ -120,11 +126,18 @@ mod tests {
     }
 
     #[test]
+    fn a_witness_that_does_not_help_gives_way_to_all() {
+        let mut probation = caught();
+        probation.sat_on(at(1), SAT_ON, true);
+        assert_eq!(probation.next_save(at(1)), Scrutiny::ShownToAll);
+    }
+
+    #[test]
     fn a_relapse_costs_a_long_term() {
         let mut probation = caught();
         probation.passed_the_test(at(5));
-        probation.sat_on(at(6), SAT_ON);
+        probation.sat_on(at(6), SAT_ON, false);
         assert_eq!(tested_after(&mut probation, at(60), 10, 400), None);
-        assert_eq!(probation.next_save(at(66)), Standing::Test);
+        assert_eq!(probation.next_save(at(66)), Scrutiny::Test);
     }
 }

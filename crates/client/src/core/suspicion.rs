@@ -1,15 +1,17 @@
 //! When a save is late, and which leaders are under suspicion for it.
 //!
 //! A leader could hurry just the requests that other members have seen, and so are timing. So while a
-//! leader is suspect, its saves go to every member at once. That costs the ring several times the bytes,
-//! which an overloaded cluster can least afford. At most f leaders lie, so a delay that f+1 of them share
-//! is no lie: it is allowed for, and makes none of them suspect.
+//! leader is suspect, its saves go to others at once. At most f leaders lie, so a delay that f+1 of them
+//! share is no lie: it is allowed for, and makes none of them suspect.
+//!
+//! Showing a save to every member costs the ring thirteen messages for one, which a busy cluster can least
+//! afford. A few a second keep every member's clock running, so there is a ration of those.
 //!
 //! A suspect that keeps every save just short of late would be cleared, and then sit on the next ones. So it
 //! stays suspect for as long as its usual delay stands out.
 //!
 //! A client that seldom saves would find out about a slow leader afresh each time. So a save that follows a
-//! quiet spell goes to every member too, which by its nature costs little. So do a few saves a second, while
+//! quiet spell goes to every member too, which by its nature costs little. So does the ration, while
 //! a leader looks slower than the rest.
 
 use std::collections::BTreeMap;
@@ -27,8 +29,8 @@ const HABIT_MEMORY: Duration = Duration::from_secs(10);
 
 const QUIET_SPELL: Duration = Duration::from_secs(1);
 
-/// How many saves are shown in that time only because their leader looks slow.
-const SHOWN_ON_A_HUNCH: u32 = 8;
+/// The ration grows by one save in this time, up to this many.
+const RATION: (Duration, u32) = (Duration::from_millis(250), 8);
 
 pub(crate) struct Suspicion {
     pub slack: Slack,
@@ -50,8 +52,8 @@ struct Habit {
     last_excess: Duration,
     /// When it last answered, if that save and the one before both stood out.
     looked_slow: Option<Instant>,
-    /// Each save that is shown for that reason moves this on.
-    hunches_until: Instant,
+    /// When the ration will be whole again.
+    ration_whole: Instant,
 }
 
 /// Each leader's worst figure.
@@ -89,15 +91,27 @@ impl Suspicion {
         self.excuses.shared(now, faults)
     }
 
-    /// Notes that a save goes to this leader. Returns whether to show it to all, since that is cheap.
+    /// Notes that a save goes to this leader. Returns whether it follows a quiet spell.
     pub fn tries(&mut self, now: Instant, leader: ServerId) -> bool {
-        let habit = self.habits.entry(leader).or_default();
-        let looks_slow = habit.looked_slow.is_some_and(|at| now.since(at) < HABIT_MEMORY);
-        let hunch = looks_slow && habit.hunches_until.since(now) < QUIET_SPELL;
-        if hunch {
-            habit.hunches_until = habit.hunches_until.max(now) + QUIET_SPELL / SHOWN_ON_A_HUNCH;
+        let last = self.habits.entry(leader).or_default().last_tried.replace(now);
+        last.is_none_or(|last| now.since(last) > QUIET_SPELL)
+    }
+
+    pub fn looks_slow(&self, now: Instant, leader: ServerId) -> bool {
+        self.habits
+            .get(&leader)
+            .and_then(|habit| habit.looked_slow)
+            .is_some_and(|at| now.since(at) < HABIT_MEMORY)
+    }
+
+    /// Returns whether the ration allows one more save to be shown to every member.
+    pub fn take_ration(&mut self, now: Instant, leader: ServerId) -> bool {
+        let (whole, (spacing, most)) = (&mut self.habits.entry(leader).or_default().ration_whole, RATION);
+        let allowed = whole.since(now) < spacing * most;
+        if allowed {
+            *whole = now.max(*whole) + spacing;
         }
-        habit.last_tried.replace(now).is_none_or(|last| now.since(last) > QUIET_SPELL) || hunch
+        allowed
     }
 
     /// A save is still waiting.

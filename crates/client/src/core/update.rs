@@ -1,4 +1,8 @@
-//! An update: hand it to the leader, and to every member once it is late. Only a certificate ends it.
+//! An update: hand it to the leader, and to others once it is late. Only a certificate ends it.
+//!
+//! The others are every member while the ration lasts (see [`super::suspicion`]), and beyond it one *witness*.
+//! That is the next in line to lead, who is near the leader and has the update ready should it take over.
+//! An update that is still unanswered a while later goes to every member regardless.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -11,7 +15,7 @@ use keel_wire::reply::{Declined, Reply};
 use keel_wire::ring::{Asker, ToRing};
 
 use super::errand::{Errand, Step, Troubles, Turn};
-use super::probation::Standing;
+use super::probation::Scrutiny;
 use super::tally::{Tally, Vote};
 use super::{Done, Prepared, Session};
 use crate::{Certified, Error, Trouble};
@@ -20,11 +24,11 @@ const FIRST_RESEND: Duration = Duration::from_secs(1);
 const LONGEST_RESEND: Duration = Duration::from_secs(3);
 const FIRST_BUSY_PAUSE: Duration = Duration::from_millis(50);
 
-/// In a crowded ring every update is late, and showing each to every member would crowd it more. One in
-/// this many still is, which keeps the leader's clock running. If the leader says that it is busy too, the rest
-/// are given this much longer.
-const SAMPLE: u8 = 16;
+/// When the leader has more than it can take, every update is late, and copies would crowd it more.
 const CROWDED_PATIENCE: Duration = Duration::from_secs(2);
+
+/// What going by way of a witness may add, on top of what the members allow the leader.
+const DETOUR: Duration = Duration::from_millis(150);
 
 pub(crate) struct Update {
     session: Session,
@@ -33,15 +37,18 @@ pub(crate) struct Update {
     /// The newest epoch known when the update began, and the one that it was last sent in.
     known: Epoch,
     sent_in: Option<Epoch>,
-    /// Who led when it began. It goes to nobody else until it is `shown` to all.
+    /// Who led when it began.
     leader: ServerId,
     began: Instant,
+    /// When it first went to anyone else, and to everyone.
+    witnessed: Option<Instant>,
     shown: Option<Instant>,
     /// It tests whether the ring's probation may end.
     is_test: bool,
     /// What the network alone would make it take.
     network: Duration,
-    late: Instant,
+    /// Until it has been.
+    late: Option<Instant>,
     resend: Instant,
     resends: u32,
     /// The members that have said "busy" since it last went to all, and when to try the leader again.
@@ -64,10 +71,11 @@ impl Update {
             sent_in: None,
             leader: turn.knowledge.ring(ring).leader(),
             began: now,
+            witnessed: None,
             shown: None,
             is_test: false,
             network,
-            late: now + network + turn.knowledge.suspicion.allowed(now, faults),
+            late: Some(now + network + turn.knowledge.suspicion.allowed(now, faults)),
             resend: now,
             resends: 0,
             busy: BTreeSet::new(),
@@ -79,14 +87,21 @@ impl Update {
     }
 
     fn begin(&mut self, turn: &mut Turn) {
-        let (now, leader) = (turn.now.instant, self.leader);
-        let spared = turn.knowledge.ring(self.ring).gate.is_crowded(now)
-            && !turn.knowledge.draw().0[0].is_multiple_of(SAMPLE);
-        if spared && turn.knowledge.ring(self.ring).gate.is_backed_up(now) {
-            self.late = self.late + CROWDED_PATIENCE;
-        }
-        let untried = turn.knowledge.suspicion.tries(now, leader);
-        if !spared && (untried || self.is_wary(turn)) || !turn.knowledge.is_usable(now, leader) {
+        let (now, leader, faults) =
+            (turn.now.instant, self.leader, turn.knowledge.committee(self.ring).faults());
+        let ring = turn.knowledge.ring(self.ring);
+        let (scrutiny, crowded, backed_up) =
+            (ring.probation.next_save(now), ring.gate.is_crowded(now), ring.gate.is_backed_up(now));
+        let (usable, suspicion) = (turn.knowledge.is_usable(now, leader), &mut turn.knowledge.suspicion);
+        let follows_a_quiet_spell = suspicion.tries(now, leader);
+        self.is_test = usable && scrutiny == Scrutiny::Test;
+        let suspect = !backed_up && suspicion.suspects(now, leader, faults);
+        let needs_witness = !self.is_test && (!usable || suspect || scrutiny == Scrutiny::Witnessed);
+        let doubted = needs_witness || !self.is_test && (crowded || suspicion.looks_slow(now, leader));
+        if scrutiny == Scrutiny::ShownToAll && !backed_up
+            || follows_a_quiet_spell && !self.is_test
+            || doubted && suspicion.take_ration(now, leader)
+        {
             return self.submit_to_all(turn);
         }
         self.submit(turn, leader);
@@ -95,19 +110,33 @@ impl Update {
             Some(neighbour) => self.watch(turn, neighbour, false),
             None => self.gather_votes(turn),
         }
-        self.resend = self.late;
+        if needs_witness {
+            self.submit_to_witness(turn);
+        }
+        let grace = CROWDED_PATIENCE * u32::from(backed_up) + DETOUR * u32::from(needs_witness);
+        self.late = self.late.map(|late| late + grace);
+        self.resend = self.late.unwrap_or(now);
     }
 
-    fn is_wary(&mut self, turn: &mut Turn) -> bool {
-        let (now, leader, faults) =
-            (turn.now.instant, self.leader, turn.knowledge.committee(self.ring).faults());
-        let standing = turn.knowledge.ring(self.ring).probation.next_save(now);
-        self.is_test = standing == Standing::Test;
-        match standing {
-            Standing::Free => turn.knowledge.suspicion.suspects(now, leader, faults),
-            Standing::ShownToAll => true,
-            Standing::Test => false,
+    /// The leader has let this update down.
+    fn show(&mut self, turn: &mut Turn) {
+        if self.late.take().is_none() || turn.knowledge.suspicion.take_ration(turn.now.instant, self.leader) {
+            return self.submit_to_all(turn);
         }
+        self.submit_to_witness(turn);
+        self.resend = turn.back_off(FIRST_RESEND, 0, LONGEST_RESEND);
+    }
+
+    /// If the ring has a new leader by now, that is the best witness.
+    fn submit_to_witness(&mut self, turn: &mut Turn) {
+        let (now, leader) = (turn.now.instant, turn.knowledge.ring(self.ring).leader());
+        let committee = turn.knowledge.committee(self.ring);
+        let mut in_line =
+            committee.servers().skip_while(|server| *server != leader).chain(committee.servers());
+        let witness = in_line.find(|server| *server != self.leader && turn.knowledge.is_usable(now, *server));
+        drop(in_line);
+        self.submit(turn, witness.unwrap_or(leader));
+        self.witnessed.get_or_insert(now);
     }
 
     fn submit_to_all(&mut self, turn: &mut Turn) {
@@ -118,13 +147,15 @@ impl Update {
             self.gather_votes(turn);
         }
         self.busy.clear();
+        self.witnessed.get_or_insert(turn.now.instant);
         self.shown.get_or_insert(turn.now.instant);
-        self.resend = turn.back_off(FIRST_RESEND, self.resends, LONGEST_RESEND).max(self.late);
+        let late = self.late.take().unwrap_or_default();
+        self.resend = turn.back_off(FIRST_RESEND, self.resends, LONGEST_RESEND).max(late);
         self.resends += 1;
     }
 
     fn rests_on(&self, server: ServerId) -> bool {
-        self.shown.is_none() && self.leader == server
+        self.witnessed.is_none() && self.leader == server
     }
 
     /// The member at our own site, which is the first that could hand us the certificate.
@@ -217,7 +248,7 @@ impl Update {
 
     fn finish(&self, turn: &mut Turn, outcome: Certified<Outcome>) -> Step {
         let excess = |since: Instant| turn.now.instant.since(since + self.network);
-        let (excess, since_shown) = (excess(self.began), excess(self.shown.unwrap_or(self.began)));
+        let (excess, since_shown) = (excess(self.began), excess(self.last_told()));
         let faults = turn.knowledge.committee(self.ring).faults();
         turn.knowledge.suspicion.answered(turn.now.instant, self.leader, faults, excess, since_shown);
         self.review_probation(turn, faults, excess);
@@ -230,16 +261,20 @@ impl Update {
         Some(Ok(Done::Updated(outcome)))
     }
 
+    /// When it last went to members who had not had it.
+    fn last_told(&self) -> Instant {
+        self.shown.or(self.witnessed).unwrap_or(self.began)
+    }
+
     fn review_probation(&self, turn: &mut Turn, faults: usize, excess: Duration) {
         let (now, suspicion) = (turn.now.instant, &turn.knowledge.suspicion);
         // It went to the others late, and the whole of its way still lay ahead.
-        let began_anew =
-            self.shown.is_some_and(|shown| shown > self.began && now.since(shown) >= self.network);
+        let began_anew = self.last_told() > self.began && now.since(self.last_told()) >= self.network;
         let sat_on = began_anew && suspicion.is_inexcusable(now, excess, faults);
         let (shared, ring) = (suspicion.excuse(now, faults), turn.knowledge.ring(self.ring));
-        if sat_on && !ring.gate.is_crowded(now) {
-            ring.probation.sat_on(now, excess);
-        } else if self.is_test && !began_anew {
+        if sat_on && !ring.gate.is_backed_up(now) {
+            ring.probation.sat_on(now, excess, self.witnessed == Some(self.began));
+        } else if self.is_test && !sat_on {
             ring.probation.passed_the_test(now);
         } else {
             ring.probation.observe(now, excess, shared);
@@ -259,18 +294,24 @@ impl Update {
         if self.sent_in < Some(committee.epoch) {
             self.submit_to_all(turn);
         } else if busy {
-            if self.busy.insert(from) && self.busy.len() > committee.faults() {
-                let ring = turn.knowledge.ring(self.ring);
-                ring.gate.turned_away(turn.now.instant, self.busy.contains(&ring.leader()));
-            }
-            // Only the leader needs it again. The others' answers are a sign of the load.
-            if from == turn.knowledge.ring(self.ring).leader() && self.retry.is_none() {
-                self.retry = Some(turn.back_off(FIRST_BUSY_PAUSE, self.retries, LONGEST_RESEND));
-            }
+            self.heed_busy(turn, from);
         } else if self.rests_on(from) {
             self.submit_to_all(turn);
         }
         None
+    }
+
+    /// Only the leader needs the update again. The others' answers are a sign of the load.
+    fn heed_busy(&mut self, turn: &mut Turn, from: ServerId) {
+        let (now, ring) = (turn.now.instant, turn.knowledge.ring(self.ring));
+        if self.busy.insert(from) && self.busy.len() > ring.committee().faults() {
+            ring.gate.turned_away(now);
+        }
+        if from == ring.leader() {
+            ring.gate.turned_away_by_leader(now);
+            self.retry =
+                self.retry.or_else(|| Some(turn.back_off(FIRST_BUSY_PAUSE, self.retries, LONGEST_RESEND)));
+        }
     }
 }
 
@@ -287,7 +328,7 @@ impl Errand for Update {
         } else if turn.now.instant >= self.resend {
             let excess = turn.now.instant.since(self.began + self.network);
             turn.knowledge.suspicion.overdue(turn.now.instant, self.leader, excess);
-            self.submit_to_all(turn);
+            self.show(turn);
         } else {
             let leader = turn.knowledge.ring(self.ring).leader();
             self.submit(turn, leader);
@@ -304,7 +345,7 @@ impl Errand for Update {
 
     fn lost(&mut self, turn: &mut Turn, server: ServerId) -> Step {
         if self.rests_on(server) {
-            self.submit_to_all(turn);
+            self.show(turn);
         }
         None
     }

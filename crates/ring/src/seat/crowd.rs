@@ -1,10 +1,10 @@
 //! Whether a ring has more work than its leader can be held to.
 //!
 //! - A leader's window may be as small as [`LEAST_WINDOW`], and what does not fit waits or is turned away. So
-//!   while the ring certifies that much in the time of one save it is *crowded*, and only guaranteed requests
-//!   are held against the leader. Otherwise any writer could depose it, by bursts.
-//! - It is *overloaded* if its leader then says so too, or if we ourselves cannot keep up. Copies of requests
-//!   would only add to the load, so we take none but the guaranteed. No figure for capacity comes into it.
+//!   while the ring certifies that much in the time of one save it is *crowded*, as it is while we ourselves
+//!   cannot keep up, and only guaranteed requests are held against the leader. Otherwise any writer could depose it, by bursts.
+//! - It is *overloaded* if its leader then says so too. Copies of requests would only add to the load, so
+//!   we take none but the guaranteed, unless we are the clients' witness. No figure for capacity comes into it.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -61,7 +61,11 @@ impl Seat {
     }
 
     pub(super) fn is_overloaded(&self, step: &Step) -> bool {
-        step.drag.is_strained(step.instant())
-            || self.peers.says_busy(self.term.leader()) && self.is_crowded(step)
+        self.peers.says_busy(self.term.leader()) && self.is_crowded(step)
+    }
+
+    pub(super) fn turns_copies_away(&self, step: &Step) -> bool {
+        let is_witness = self.term.committee.leader(self.term.view().next()).server == self.me;
+        !is_witness && self.is_overloaded(step)
     }
 }

@@ -107,7 +107,7 @@ impl Seat {
         }
         let following = self.term.leader() != self.me;
         let guaranteed = if following { self.pool.would_guarantee(&author) } else { vouched };
-        let excess = following && !guaranteed && self.is_overloaded(step);
+        let excess = following && !guaranteed && self.turns_copies_away(step);
         let stranger = !self.is_entitled(step, &update.entry.signed.request);
         if !following && self.pool.has_a_long_queue() {
             self.crowd.queued(step.instant());
