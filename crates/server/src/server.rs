@@ -11,7 +11,7 @@ use keel_store::{Completion, Store};
 use tokio::net::TcpListener;
 use tokio::runtime::{self, Runtime};
 use tokio::signal::unix::{SignalKind, signal};
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use crate::driver::{Clock, drive};
 use crate::intake::Intake;
@@ -38,6 +38,9 @@ pub struct Hooks {
 
 /// If a ring cannot change its leader in this long, it has no quorum, and waiting would not help it.
 const STEP_DOWN: Duration = Duration::from_secs(5);
+
+/// For a secondary's children to find other parents. A primary lingers for longer anyway.
+const FAREWELL: Duration = Duration::from_millis(400);
 
 /// A running server. It has no orderly way to close its files: a crash has to be safe, so it is the only way.
 pub struct Server {
@@ -113,13 +116,16 @@ impl Server {
         self.world.counters.clone()
     }
 
-    /// From now on, SIGTERM makes the server hand over the rings that it leads, and then end the process.
+    /// From now on, SIGTERM makes the server hand over its rings and its children, and then end the process.
     pub fn stop_on_sigterm(&self) {
         let (world, _entered) = (Arc::clone(&self.world), self.runtime.enter());
         let mut terminated = signal(SignalKind::terminate()).expect("SIGTERM can be caught");
         self.runtime.spawn(async move {
             terminated.recv().await;
-            if world.mailboxes.get(Part::Ring).is_some() {
+            world.mailboxes.tell(Part::Tree, Input::Event(Event::Stop));
+            if world.mailboxes.get(Part::Ring).is_none() {
+                sleep(FAREWELL).await;
+            } else {
                 world.mailboxes.tell(Part::Ring, Input::Event(Event::Stop));
                 if timeout(STEP_DOWN, world.stepped_down.notified()).await.is_err() {
                     tracing::warn!("could not hand over every ring; `keel status` says why");

@@ -499,6 +499,27 @@ fn a_rolling_restart_hands_leadership_over_first() {
     }
 }
 
+#[test]
+fn the_children_of_a_server_that_stops_have_left_it_by_then() {
+    let mut sim = cluster(1, []);
+    keep_saving(&mut sim, &[100], |sim| sim.now() > secs(5));
+    let (parent, began, mut reads) = (ServerId(0), sim.now(), Vec::new());
+    sim.rare.clear();
+    sim.stop_gracefully(parent);
+    keep_saving(&mut sim, &[100], |sim| {
+        reads.push(sim.ask(0, Ask::read(sim.file("file"), Recency::Fresh)));
+        sim.now() > began + secs(4)
+    });
+    assert!(!sim.is_running(parent));
+    assert_eq!(sim.rare.get("left a parent that trailed"), None);
+    for read in reads {
+        let call = sim.wait(read);
+        let (ended, told) = call.ended.as_ref().unwrap();
+        assert!(told.is_ok() && ended.at - call.began.at < Duration::from_millis(500), "{call:?}");
+    }
+    assert_eq!(sim.check(), Ok(()));
+}
+
 /// The leaver is one of just 2f+1 that have the file when its seat moves.
 fn hand_over_a_recent_file(leaver: ServerId) -> (Sim, VersionNumber) {
     let mut sim = cluster(1, [0]);

@@ -28,6 +28,8 @@ pub struct Holder {
     spent_last: RingId,
     /// Whether there are new holdings, whose timers are not yet set.
     unpolled: bool,
+    /// A server that is about to stop takes no new children.
+    stopping: bool,
 }
 
 impl Holder {
@@ -40,6 +42,7 @@ impl Holder {
             last_ticket: Ticket::default(),
             spent_last: RingId::CATALOG,
             unpolled: false,
+            stopping: false,
         };
         for snapshot in &recovered.snapshots {
             let holding = Holding::new(snapshot.lineage.clone(), Some(snapshot));
@@ -109,6 +112,7 @@ impl Holder {
                 return out.push(Action::Send(from, Message::Reply(*tag, self.report(now))));
             }
         };
+        let stopping = self.stopping;
         let Some((holding, mut turn)) = self.enter(now, ring, out) else {
             let unknown = |tag| Message::Reply(tag, Reply::Declined(Declined::NotHere(Vec::new())));
             return out.extend(tag.map(|tag| Action::Send(from, unknown(tag))));
@@ -120,6 +124,9 @@ impl Holder {
             }
             (Peer::Server(from), ToTree::Attested { epoch, nonce, attestation, .. }) => {
                 holding.on_attested(from, epoch, nonce, attestation);
+            }
+            (Peer::Server(from), ToTree::Holder { message: ToHolder::Follow { .. }, .. }) if stopping => {
+                turn.send(from, ToHolder::Farewell);
             }
             (Peer::Server(from), ToTree::Holder { message, .. }) => {
                 holding.on_message(&mut turn, from, message)
@@ -158,6 +165,10 @@ impl Holder {
                     Some(catalog) => catalog.on_left(&lineage),
                     None => drop(self.holdings.insert(ring, Holding::new(lineage, None))),
                 }
+            }
+            Event::Stop => {
+                self.stopping = true;
+                self.for_each_holding(now, out, Holding::on_stop);
             }
             _ => {}
         }

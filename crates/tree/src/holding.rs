@@ -242,6 +242,11 @@ impl Holding {
             }
             ToHolder::Hurry(height) => self.feed.on_hurry(from, height),
             ToHolder::Push(push) => self.on_push(turn, from, push),
+            ToHolder::Farewell => {
+                if let Some(following) = self.following.as_mut().filter(|it| it.parent.server() == from) {
+                    following.parent.leave(turn, Offence::Slow);
+                }
+            }
             ToHolder::Compare(epoch) => {
                 // A member that has left still shows the way to its successors.
                 let left = turn.place.role == Role::Primary && !turn.place.sits_in(self.lineage.committee());
@@ -265,6 +270,10 @@ impl Holding {
             }
             copying => self.on_copy_message(turn, from, copying),
         }
+    }
+
+    pub fn on_stop(&mut self, turn: &mut Turn) {
+        self.feed.bid_farewell(turn);
     }
 
     fn on_copy_message(&mut self, turn: &mut Turn, from: ServerId, message: ToHolder) {

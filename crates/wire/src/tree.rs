@@ -91,6 +91,8 @@ pub enum ToHolder {
     Chunks(Purpose, Vec<(ChunkId, Option<Blob>)>),
     /// From a child: a reader waits for this height, so push it as soon as you have it.
     Hurry(Height),
+    /// From a parent that is about to stop: find another.
+    Farewell,
 }
 
 /// Certified blocks, from a parent to its child.

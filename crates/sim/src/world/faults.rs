@@ -66,8 +66,9 @@ impl Sim {
     /// As SIGTERM does: it hands over its leaderships, and then exits.
     pub fn stop_gracefully(&mut self, server: ServerId) {
         self.tell_of(format_args!("s{server} is asked to stop"));
-        let (host, task) = (server.0 as usize, Task::Input(Part::Ring, Input::Event(Event::Stop)));
-        self.run_task(host, task);
+        for part in [Part::Tree, Part::Ring] {
+            self.run_task(server.0 as usize, Task::Input(part, Input::Event(Event::Stop)));
+        }
     }
 
     /// Nobody is told, and any unsynced sector may be lost.

@@ -90,6 +90,11 @@ impl Feed {
         seated().count() < SEATS && (turn.place.role == Role::Secondary || neighbours < MEMBER_SEATS_A_SITE)
     }
 
+    /// They are fed for as long as we run, but should not wait to find out that we have stopped.
+    pub fn bid_farewell(&self, turn: &mut Turn) {
+        turn.broadcast(self.children.keys().copied().collect(), ToHolder::Farewell);
+    }
+
     fn expire(&mut self, turn: &Turn) {
         self.children.retain(|_, child| child.seated_until.is_none_or(|until| !turn.passed(until)));
     }

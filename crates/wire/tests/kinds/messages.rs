@@ -99,6 +99,7 @@ fn to_tree(pins: &mut Pins) {
         ToHolder::FetchChunks(Purpose::Copy, vec![CHUNK]),
         ToHolder::Chunks(Purpose::Copy, vec![(CHUNK, Some(blob()))]),
         ToHolder::Hurry(HEIGHT),
+        ToHolder::Farewell,
     ]);
     pins.variants([Purpose::Read, Purpose::Copy, Purpose::Stream]);
 }
