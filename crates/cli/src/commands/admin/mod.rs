@@ -75,9 +75,7 @@ pub fn run(command: &Command, options: &Options) -> Result<ExitCode> {
     let result = runtime.block_on(async {
         match command {
             Command::Login(args) => login::run(args, options).await?,
-            Command::Status(args) => {
-                return status::run(&Console::open(options, &Signing::default()).await?, args).await;
-            }
+            Command::Status(args) => return status::run(args, options).await,
             Command::Doctor(args) => return doctor::run(args, options).await,
             Command::Admin { job, signing } => administer(job, signing, options).await?,
         }

@@ -4,11 +4,13 @@ mod judge;
 mod screen;
 
 use std::process::ExitCode;
+use std::time::Duration;
 
 use anyhow::Result;
 use futures_util::future::join;
 
-use super::console::Console;
+use super::console::{Console, Signing};
+use crate::commands::user::Options;
 use crate::commands::user::show::Line;
 use judge::{Severity, Status};
 
@@ -21,6 +23,9 @@ pub const NEEDS_ATTENTION: u8 = 8;
 /// Room is needed to take over a lost server's seats.
 pub const FULL_PERCENT: u64 = 85;
 
+/// In the moment when its members change, a ring looks as if it had no quorum. So we look again after this.
+const HANDOVER: Duration = Duration::from_millis(1500);
+
 /// Show whether everything is safe. Exits with 8 if something needs attention, and 5 if a ring is not saving.
 #[derive(clap::Args)]
 pub struct Args {
@@ -29,15 +34,25 @@ pub struct Args {
     full: u64,
 }
 
-pub async fn run(console: &Console, args: &Args) -> Result<ExitCode> {
-    let (operator, directory) = (&console.operator, console.directory());
-    let (servers, asked) = (Vec::from_iter(directory.servers.keys().copied()), keel_net::now());
-    let (survey, holdings) = join(operator.survey(), operator.holdings(&servers)).await;
-    let status = Status::of(operator, &survey, &holdings, asked, args.full);
+pub async fn run(args: &Args, options: &Options) -> Result<ExitCode> {
+    let (mut console, mut status) = look(args, options).await?;
+    if status.verdict == Severity::Degraded && status.servers.iter().all(|server| server.answers) {
+        tokio::time::sleep(HANDOVER).await;
+        (console, status) = look(args, options).await?;
+    }
     console.desk.show([Line { text: screen::draw(&status), json: serde_json::to_value(&status)? }])?;
     Ok(ExitCode::from(match status.verdict {
         Severity::Fine => 0,
         Severity::Degraded => NEEDS_ATTENTION,
         Severity::Stopped => STOPPED,
     }))
+}
+
+async fn look(args: &Args, options: &Options) -> Result<(Console, Status)> {
+    let console = Console::open(options, &Signing::default()).await?;
+    let (operator, directory) = (&console.operator, console.directory());
+    let (servers, asked) = (Vec::from_iter(directory.servers.keys().copied()), keel_net::now());
+    let (survey, holdings) = join(operator.survey(), operator.holdings(&servers)).await;
+    let status = Status::of(operator, &survey, &holdings, asked, args.full);
+    Ok((console, status))
 }
