@@ -56,9 +56,12 @@ impl Folder {
         self.configure(config)
     }
 
+    /// Defaults are left out, so that the file shows what was chosen, and an upgrade can change the rest.
     pub fn configure(&self, config: &Config) -> Result<(), Error> {
-        let text = toml::to_string(config).map_err(|why| self.malformed(CONFIG, why))?;
-        self.write(CONFIG, text.as_bytes())
+        let table = |config| toml::Table::try_from(config).map_err(|why| self.malformed(CONFIG, why));
+        let (mut chosen, defaults) = (table(config.clone())?, table(Config::default())?);
+        chosen.retain(|key, value| defaults.get(key) != Some(&*value));
+        self.write(CONFIG, chosen.to_string().as_bytes())
     }
 
     /// So that after a start, even on an empty disk, the server knows of those that were added since.

@@ -65,7 +65,7 @@ pub fn init(args: &Files) -> Result<()> {
 
     let faults = directory.rings[&RingId::CATALOG].faults();
     say!("Founded {}, cluster {}.", blueprint.name, directory.cluster);
-    say!("It has {} rings, of which the largest take {faults} faults each.", directory.rings.len());
+    say!("It has {} rings, of which the largest have f = {faults}.", directory.rings.len());
     say!("Copy the files in {}/NAME into {} on each server.", args.out.display(), blueprint.folder.display());
     Ok(())
 }

@@ -88,6 +88,8 @@ pub fn ticker(directory: &Directory) -> impl FnMut(&[Progress]) {
         for progress @ &Progress { ring, server, stage, .. } in all {
             let known = shown.get(&(ring, server)).is_some_and(|(before, at)| match (before, stage) {
                 (Stage::Copying(_), Stage::Copying(_)) => at.elapsed() < QUIET,
+                // It takes stock once more in its first epoch.
+                (Stage::Voting, Stage::Checking) => true,
                 _ => *before == stage,
             });
             if !known && stage != Stage::Idle {

@@ -5,7 +5,7 @@ use std::time::Duration;
 use keel_admin::{Progress, Stage};
 use keel_proof::Split;
 use keel_proof::catalog::Record;
-use keel_proof::{Command, Directory, Member, RingId, Seating, ServerId, Sitter};
+use keel_proof::{Command, Directory, Member, RingId, Role, Seating, ServerId, Sitter};
 use keel_wire::admin::Space;
 
 use crate::commands::user::show::{date, printable, site_name};
@@ -55,10 +55,10 @@ pub fn record(directory: &Directory, record: &Record) -> String {
             format!("list site {} as {} ({})", site.id, site.name, Vec::from_iter(trips).join(", "))
         }
         Record::Server(server) => format!(
-            "list server {} as {}: a {:?} at {}, on {}, with key {}",
+            "list server {} as {}: a {} at {}, on {}, with key {}",
             server.id,
             server.name,
-            server.role,
+            if server.role == Role::Primary { "primary" } else { "secondary" },
             site_name(directory, server.site),
             server.address,
             server.identity
