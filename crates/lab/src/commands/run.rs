@@ -1,13 +1,14 @@
 //! `keel-lab run`: start, preload, load and faults, audit, stop, check, report.
 
 use std::path::{Path, PathBuf};
+use std::process::ExitStatus;
 use std::time::{Duration, Instant};
 
 use anstream::eprintln;
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use tokio::task::spawn_blocking;
 
-use super::{ClusterArgs, MachineArgs, owner_profile, until_signal};
+use super::{ClusterArgs, MachineArgs, as_user, owner_profile, until_signal};
 use crate::clock::{Clock, SECOND, micros, seconds, unix_us};
 use crate::cluster::Cluster;
 use crate::folder::RunFolder;
@@ -23,7 +24,7 @@ const LEAD_US: i64 = SECOND / 2;
 const MARGIN_US: i64 = 3 * SECOND;
 
 #[derive(Debug, clap::Args)]
-#[command(mut_arg("files", |files| files.required(true)), mut_arg("hosts", |hosts| hosts.requires("start_at")))]
+#[command(mut_arg("hosts", |hosts| hosts.requires("start_at")))]
 pub struct Args {
     #[command(flatten)]
     cluster: ClusterArgs,
@@ -53,6 +54,9 @@ pub struct Args {
     /// The longest that the servers wait for other machines to finish their audits.
     #[arg(long, value_name = "SECONDS", default_value_t = 180)]
     linger_s: u64,
+    /// Run this beside the load, from 0 s, with `keel` set up. The run is void if it fails.
+    #[arg(last = true)]
+    command: Vec<String>,
 }
 
 /// How this machine comes to the run.
@@ -76,7 +80,7 @@ pub fn command(args: &Args) -> Result<()> {
     if !args.any_core {
         cores::share_out(plan.setup.topology.sites.len())?;
     }
-    let outcome = until_signal(conduct(plan, &folder, entrance, Duration::from_secs(args.linger_s)));
+    let outcome = until_signal(conduct(plan, &folder, entrance, args));
     if args.remove_data {
         folder.remove_servers()?;
     }
@@ -93,6 +97,7 @@ pub fn command(args: &Args) -> Result<()> {
 
 impl Args {
     fn setup(&self) -> Result<Setup> {
+        ensure!(!self.cluster.files.is_empty(), "name a workload file, such as lab/workloads/quiet.toml");
         let mut setup = self.cluster.setup()?;
         ensure!(self.load.is_finite() && self.load >= 0.0, "--load must be 0 or more");
         setup.workload.traffic.iter_mut().for_each(|stream| stream.per_s *= self.load);
@@ -122,7 +127,7 @@ async fn conduct(
     plan: &'static Plan,
     folder: &RunFolder,
     entrance: Entrance,
-    linger: Duration,
+    args: &Args,
 ) -> Result<Vec<String>> {
     let mut cluster = Cluster::of(plan, folder)?;
     let mut info = describe(plan);
@@ -148,12 +153,17 @@ async fn conduct(
     info.write(folder.root())?;
 
     eprintln!("the run's clock stands at {:.1} s", seconds(clock.now()));
-    let (findings, echoes, (), ()) = tokio::try_join!(
+    let (findings, echoes, ran, (), ()) = tokio::try_join!(
         load.play(clock),
         wan::echoes(plan, clock),
+        operate(plan, folder, clock, &args.command),
         cluster.suffer(clock),
         date_preload(folder, clock),
     )?;
+    if let Some((status, at)) = ran {
+        let said = format!("the command ended at {:.1} s, with {status}", seconds(at));
+        if status.success() { info.remarks.push(said) } else { info.void.push(said) }
+    }
     clock.reach(plan.calm_us()).await;
     (info.echoes, info.probes, info.lateness_us) = (echoes, findings.probes, findings.lateness_us);
     info.resources.extend(findings.resources);
@@ -162,7 +172,7 @@ async fn conduct(
     let saved = spawn_blocking(move || saved::read(plan, &folders)).await??;
     let audited = audit::run(plan, folder, saved, clock).await?;
     info.remarks.extend(audited.remarks);
-    roll_call::answer(plan, audited.round, linger).await?;
+    roll_call::answer(plan, audited.round, Duration::from_secs(args.linger_s)).await?;
     cluster.account(&findings.lies, &mut info);
     info.write(folder.root())?;
     cluster.stop().await?;
@@ -182,6 +192,21 @@ async fn prepare(plan: &'static Plan, folder: &RunFolder, cluster: &mut Cluster)
         Clock::starting_at(start).reach(-plan.warmup_us() - MARGIN_US).await;
     }
     cluster.keep_old_disks().await
+}
+
+/// How and when the command ended, if there is one.
+async fn operate(
+    plan: &Plan,
+    folder: &RunFolder,
+    clock: Clock,
+    words: &[String],
+) -> Result<Option<(ExitStatus, i64)>> {
+    let Some(program) = words.first() else { return Ok(None) };
+    let mut command =
+        as_user(plan, &std::path::absolute(folder.profile())?, plan.setup.hosts[plan.setup.me].site, words)?;
+    clock.reach(0).await;
+    let status = command.status().await.with_context(|| format!("cannot run {program}"))?;
+    Ok(Some((status, clock.now())))
 }
 
 async fn date_preload(folder: &RunFolder, clock: Clock) -> Result<()> {
