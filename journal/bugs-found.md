@@ -309,6 +309,28 @@ The storms had missed all of them, since no planned attack sends just these mess
 - **Fix.** `keel serve` leaves its working directory if it was given an absolute path. Otherwise it stops, and says why.
 - **Test.** `a_deleted_working_directory_is_not_taken_for_a_damaged_index` in `crates/cli/tests/cluster/bad_input.rs`.
 
+## After a split, the S3 gateway could go by an old state of versioning
+
+- **Symptom.** Found by reading. A version could be given the id `null` although versioning was on, and deleting `null` would erase it.
+- **Cause.** The gateway took its read of the state to be as new as the version that it had just seen. That holds within one ring. After
+  a split the two can be in different rings, and any secondary may answer for the state with an old head.
+- **Fix.** It checks that the head is late enough, and else reads fresh.
+- **Test.** `test_versioning_holds_across_a_split_when_the_secondaries_replay` in `crates/s3/tests/test_across_sites.py`.
+
+## A restart held up fresh reads for a second
+
+- **Symptom.** In a rolling restart, saves were on time, but fresh reads near the restarted primary took up to 1,130 ms.
+- **Cause.** It handed over the rings that it led, but not the secondaries that it fed. They left only when a witness showed that it trailed.
+- **Fix.** A server that is about to stop tells its children, and takes no new ones.
+- **Test.** `the_children_of_a_server_that_stops_have_left_it_by_then` in `crates/sim/tests/seats.rs`.
+
+## Status took a handover for a lost quorum
+
+- **Symptom.** During a drain, `keel status` showed "no quorum" for a ring that was saving, and exited with 8.
+- **Cause.** One member had answered from the new epoch, and the others a moment earlier from the old.
+- **Fix.** If all servers answer and something needs attention, it looks again after 1.5 s. The second look can meet another handover.
+- **Test.** None: the moment cannot be held still on real servers.
+
 ## Colluders turned themselves in
 
 **Symptom.** The lab's test in which f+1 members fork a ring failed every time: there was no fork. **Cause.** Members had

@@ -11,7 +11,8 @@ a receipt and not yet heard of the save that rests on it. These options were wei
 | a count of references for each chunk | one lost or repeated update is wrong for ever, and a copied state brings no counts |
 | **a lease on each chunk, in the store's index** | costs an index entry for each chunk, and a sync of the index for each receipt |
 
-A chunk is leased for 48 hours of its ring's time whenever it is put or offered, and a receipt lasts 24. A census
+A chunk is leased for 48 hours of its ring's time whenever it is put or offered, and a receipt lasted 24
+([now five minutes](expiring-and-collecting.md#two-leases)). A census
 notes the time of the latest certified head, goes through every version, and then discards the chunks whose lease
 ended before that time and that no version named. A save that rests on a receipt is stamped no later than the receipt's
 end, so it is in the state that the census reads. The member's own clock is never consulted: one that is cut off
@@ -31,7 +32,7 @@ marks, and giving a receipt before the sync. Each failed one test in `crates/sim
 At first it left small chunks, unleased ones and those of a split project. [It takes them now](expiring-and-collecting.md). It still leaves:
 
 - The last few tens of megabytes written, until the store has indexed them, which takes more writes or a restart.
-- Anything that was uploaded, within 48 hours. Until there are quotas on uploads, a writer can fill the members' disks for that long.
+- Anything that was uploaded and not saved, within 48 hours. Until there are quotas on uploads, a writer can fill the members' disks for that long.
   They then decline new content, and keep voting.
 
 An upload that takes longer than 48 hours may lose its first chunks. It then fails, and saves nothing.

@@ -46,6 +46,23 @@ these four rules, and each failed with its rule taken out. One failed before we 
 We first thought of chunks with no lease as having nothing to lose. But a rebuilt index has forgotten its leases, and some
 may back a live receipt. It now marks every chunk that it finds, and the census gives those a full lease.
 
+## Two leases
+
+A large chunk was leased for 48 hours when it was uploaded, and a lease never shortened. With the defaults,
+`churn 1000 512 2 12` grew by 62 MiB in each of ten minutes, which is all that it wrote, to 1,123 MiB for 500 live. The run below
+that levelled off had `upload_minutes = 10`. An operator who sets ten seconds of retention expects neither.
+
+| | why not |
+|---|---|
+| a short default | a laptop could no longer resume its upload the next morning |
+| the client renews a short lease | the same, and an upload of 100 GB renews 100,000 chunks every few minutes |
+| a save cuts the one lease down | the ring's time can be lower after a restart, or in the other half of a split, so that could cut into a receipt |
+| **two leases** | eight more bytes for each chunk, and two more writes to the index |
+
+One lease was doing two jobs. The receipt's is a promise: it never shortens, but it need only outlast a request, so it is now five
+minutes. The upload's is a convenience: it is long, and it ends when a saved version names the chunk. If another upload was counting
+on that very chunk, and the version expires first, that upload fails and saves nothing; running it again sends what is missing.
+
 ## How a pack shrinks
 
 A hole frees only whole blocks, so it does nothing for a chunk of 1 KiB. A pack is rewritten once a quarter of it is waste.
@@ -69,8 +86,8 @@ times while 26 packs came and went. No save failed, and every file was read back
 
 ## What it does not do
 
-- With the default lease, large files come back only 48 hours after their upload. A steady load of large overwrites levels off
-  at two days' worth, which may be far more than twice the live data.
+- A large file stays for five minutes after its save. A project that rewrites all its data faster than that takes over twice its size.
+- A member that restarts between a save and filling it in, or that mends a chunk, keeps those chunks for the upload's 48 hours.
 - A census is paced at about 1,700 versions a second. A server that drops more than that for long falls behind. It was not tried at peak load.
 - An open pack is not rewritten, so up to 128 MiB of waste waits for each part. That shows with little live data: the third
   run ended with 160 MiB of packs for 47 MiB.

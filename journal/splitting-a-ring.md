@@ -7,8 +7,8 @@ must work under load, take no longer for a large ring, and break no promise on t
 
 The head already named a list of successors, and a lineage was already the proof of who may sign. So a lineage now
 branches. The ring keeps its number and the lower keys. Its *offshoot* has the same lineage up to the split, so epochs,
-heights, catching up, copying, recovery and evidence needed almost nothing new. The block that splits changes nothing
-in the state, which is how both halves carry on the outcomes and the rights.
+heights, catching up, copying, recovery and evidence needed almost nothing new. Both halves begin with the same
+state, which is how both halves carry on the outcomes and the rights.
 
 | where the offshoot comes from | verdict |
 |---|---|
@@ -46,6 +46,20 @@ An errand runs in one ring, and begins again when its key moves. A user's floors
 the parent's to the offshoot. It turned out that nothing has to be copied: every head of either half is above all that
 came before the split. It is enough to refuse the heads of the undivided ring.
 
+## The quota
+
+At first each half kept the whole quota, so every split doubled it. These were weighed, and only the last was built.
+
+| option | verdict |
+|---|---|
+| Rings tell each other what they hold | The sum is always a little old, so the quota is soft, and something has to carry the news for ever. |
+| The client adds up the ledgers before a save | It costs a read of every ring, and binds only honest clients. |
+| **Each ring has a part of the quota** | It is never exceeded, and a save asks nobody. One ring can be full while another has room. |
+
+The split halves the room that is left. What a half sheds, or expires on the other's behalf, comes off its part too, so its room is
+the same before and after shedding. Setting the quota again divides the room anew. Nothing does that by itself yet, so a project
+that only grows at one end is refused halfway to its quota, until an owner runs `keel project set`.
+
 ## What it costs
 
 In the simulator, with round trips of 30 to 150 ms and 50 saves a second, the slowest save across a split took 375 ms at
@@ -64,5 +78,5 @@ run on a ring of more than a few thousand files.
 
 ## Left undone
 
-Rings never merge. A quota holds for each ring of a project, not for their sum. The middle is by number of files, not by
+Rings never merge. The middle is by number of files, not by
 bytes or load. An offshoot stays with its parent's secondaries.
