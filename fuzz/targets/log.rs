@@ -23,7 +23,7 @@ fn seed() -> Vec<u8> {
 }
 
 fn open(files: &MemoryFiles) -> io::Result<(Log<MemoryFiles>, Vec<Blob>)> {
-    Log::open(files.clone(), SEGMENT_BYTES, |_| true)
+    Log::open(files.clone(), SEGMENT_BYTES).map(|(log, contents)| (log, contents.records))
 }
 
 fn append(log: &mut Log<MemoryFiles>, kept: &mut Vec<Blob>, record: Vec<u8>) -> io::Result<()> {

@@ -38,12 +38,12 @@ mod tests {
         crate::found(folder.path(), Blob::from(vec![7; 3])).unwrap();
         let segment = std::fs::read_dir(folder.path().join("log")).unwrap().next().unwrap().unwrap();
         let bytes = std::fs::read(segment.path()).unwrap();
-        let (header, group) = (&bytes[..4], &bytes[4096 + 32..][..27]);
-        assert_eq!((super::FORMAT, header), ("2", &[1, 0, 0, 0][..]));
-        assert_eq!(group, [&[23, 0, 0, 0][..], &[0; 12], &[1, 0, 0, 0, 3, 0, 0, 0, 7, 7, 7]].concat());
+        let (header, group) = (&bytes[..4], &bytes[4096 + 32..][..28]);
+        assert_eq!((super::FORMAT, header), ("2", &[2, 0, 0, 0][..]));
+        assert_eq!(group, [&[24, 0, 0, 0][..], &[0; 13], &[1, 0, 0, 0, 3, 0, 0, 0, 7, 7, 7]].concat());
         assert_eq!(
             Hash::of_bytes(&bytes[..4096 + 32]).to_string(),
-            "88da7525e5a8a33c4b2d3b496b338b7fe0d2a091c6f9fe87c281f8b715cd11f8"
+            "b994f3e7b3361c939c3d23173fb9c2dc56355bf1c230dd978dafa8c0c3f6e5ab"
         );
     }
 }

@@ -5,7 +5,7 @@
 
 use std::io;
 use std::sync::Arc;
-use std::sync::mpsc::SyncSender;
+use std::sync::mpsc::{Sender, SyncSender};
 
 use keel_machine::{Part, Snapshot, Ticket, Write};
 use keel_proof::Blob;
@@ -14,19 +14,21 @@ use keel_proof::content::ChunkId;
 use crate::background::Chore;
 use crate::chunks::{Packer, Place};
 use crate::index::Table;
-use crate::log::{Folder, Log};
+
 use crate::queue::Queue;
-use crate::syncer::Syncer;
+
 use crate::{Completion, Shared};
 
 /// A lane commits unasked after this much, so that no sync, its own or another's, meets a flood.
-const UNSYNCED_BYTES: usize = 4 << 20;
+pub const UNSYNCED_BYTES: usize = 4 << 20;
 
 pub enum Job {
     Write(Write),
     /// The place of a chunk that was discarded.
     Free(Place),
     Sync(Ticket),
+    /// A sync that the scribe asks for.
+    Confirm(Sender<()>),
     Checkpoint(Ticket, Vec<Snapshot>),
 }
 
@@ -35,13 +37,13 @@ pub struct Lane {
     shared: Arc<Shared>,
     chores: SyncSender<Chore>,
     packer: Packer,
-    /// The ring's lane has the log, and a second thread to sync its pack meanwhile.
-    log: Option<(Log<Folder>, Syncer)>,
+
     cached: Vec<(ChunkId, Blob)>,
     unsynced_bytes: usize,
     unsynced_nodes: bool,
     /// Waiting for the next commit.
     ticket: Option<Ticket>,
+    confirms: Vec<Sender<()>>,
     checkpoints: Vec<Chore>,
 }
 
@@ -56,24 +58,20 @@ pub fn weight(write: &Write) -> usize {
 }
 
 impl Lane {
-    pub fn new(
-        part: Part,
-        shared: Arc<Shared>,
-        chores: SyncSender<Chore>,
-        log: Option<Log<Folder>>,
-    ) -> io::Result<Self> {
-        Ok(Self {
+    pub fn new(part: Part, shared: Arc<Shared>, chores: SyncSender<Chore>) -> Self {
+        Self {
             part,
             chores,
             packer: Packer::new(Arc::clone(&shared.kept)),
-            log: log.map(|log| Syncer::start(shared.device).map(|syncer| (log, syncer))).transpose()?,
+
             shared,
             cached: Vec::new(),
             unsynced_bytes: 0,
             unsynced_nodes: false,
             ticket: None,
+            confirms: Vec::new(),
             checkpoints: Vec::new(),
-        })
+        }
     }
 
     /// Runs until the queue is closed. After an error nothing more is confirmed: a sync that failed
@@ -86,6 +84,7 @@ impl Lane {
                     Job::Write(write) => self.write(write)?,
                     Job::Free(place) => freed.push(place),
                     Job::Sync(ticket) => self.ticket = Some(ticket),
+                    Job::Confirm(confirm) => self.confirms.push(confirm),
                     Job::Checkpoint(ticket, snapshots) => {
                         self.checkpoints.push(Chore::Checkpoint(self.part, ticket, snapshots));
                     }
@@ -94,7 +93,7 @@ impl Lane {
                     self.commit()?;
                 }
             }
-            if self.ticket.is_some() || !self.checkpoints.is_empty() {
+            if self.ticket.is_some() || !self.confirms.is_empty() || !self.checkpoints.is_empty() {
                 self.commit()?;
             }
             self.packer.flush()?;
@@ -113,14 +112,10 @@ impl Lane {
             self.unsynced_bytes += weight(&write);
         }
         match write {
-            Write::Record(record) => self.log().append(record),
-            Write::Mark => self.log().mark(),
-            Write::Forget => self.log().forget(),
-            Write::Shred => self.log().shred(),
-            Write::Chunk(id, bytes) => {
-                self.log.iter_mut().for_each(|(log, _)| log.accompany(id));
-                self.packer.append(id, &bytes)?;
+            Write::Record(_) | Write::Mark | Write::Forget | Write::Shred => {
+                unreachable!("only the ring writes to the vote log")
             }
+            Write::Chunk(id, bytes) => self.packer.append(id, &bytes)?,
             Write::Lease(id, _) => self.packer.adopt(id)?,
             Write::Pin(..) | Write::Unpin(..) | Write::Discard(..) => {}
             Write::Abandon(ring) => self.checkpoints.push(Chore::Abandon(ring)),
@@ -138,19 +133,9 @@ impl Lane {
         Ok(())
     }
 
-    fn log(&mut self) -> &mut Log<Folder> {
-        &mut self.log.as_mut().expect("only the ring writes to the vote log").0
-    }
-
     fn commit(&mut self) -> io::Result<()> {
-        match (self.packer.flush()?, &mut self.log) {
-            (Some(pack), Some((log, syncer))) => {
-                syncer.sync_during(pack, || log.write().and_then(|()| log.flush()))?;
-                log.settle()?;
-            }
-            (None, Some((log, _))) => log.write().and_then(|()| log.sync())?,
-            (Some(pack), None) => self.shared.device.sync(&pack)?,
-            (None, None) => {}
+        if let Some(pack) = self.packer.flush()? {
+            self.shared.device.sync(&pack)?;
         }
         if std::mem::take(&mut self.unsynced_nodes) {
             self.shared.nodes.sync()?;
@@ -160,6 +145,8 @@ impl Lane {
             self.shared.index.sync()?;
         }
         self.unsynced_bytes = 0;
+        // The scribe may have stopped.
+        self.confirms.drain(..).for_each(|confirm| _ = confirm.send(()));
         if let Some(ticket) = self.ticket.take() {
             (self.shared.report)(Completion::Synced(self.part, ticket));
         }

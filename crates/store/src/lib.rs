@@ -10,7 +10,7 @@
 //! ```
 //!
 //! A write is made readable and queued on the caller's thread. The part's lane puts it on disk, and a
-//! background thread indexes it.
+//! background thread indexes it. The ring's writes reach their lane by way of the scribe, who keeps the log.
 
 pub mod log;
 
@@ -26,7 +26,7 @@ mod lane;
 mod loans;
 mod nodes;
 mod queue;
-mod syncer;
+mod scribe;
 
 use std::fs::{self, File, TryLockError};
 use std::panic::{self, AssertUnwindSafe};
@@ -45,17 +45,19 @@ pub use config::Config;
 pub use device::space_under;
 pub use error::Error;
 
+use background::Chore;
 use checkpoint::Checkpointer;
 use chunks::{Cache, Compactor, Hot, Kept};
 use device::Device;
 use index::{Index, Table};
 use lane::{Job, Lane};
-use log::{Folder, Log};
+use log::{Contents, Folder, Log};
 use nodes::Nodes;
 use queue::Queue;
+use scribe::Scribe;
 
-/// A few seconds of a busy primary's log.
-const SEGMENT_BYTES: u64 = 8 << 20;
+/// Under a second of a busy primary's log.
+const SEGMENT_BYTES: u64 = 16 << 20;
 
 /// Reported from the store's own threads, which must not be kept waiting.
 #[derive(Debug)]
@@ -92,8 +94,8 @@ struct Shared {
 pub fn found(folder: &Path, first_record: Blob) -> Result<(), Error> {
     let at = |error| Error::at(folder, error);
     let _lock = lock(folder)?;
-    let (mut log, records) = open_log(folder, Device::default(), |_| true).map_err(at)?;
-    if !records.is_empty() {
+    let (mut log, contents) = open_log(folder, Device::default()).map_err(at)?;
+    if !contents.records.is_empty() {
         return Err(Error::Founded(folder.into()));
     }
     log.append(first_record);
@@ -117,14 +119,14 @@ impl Store {
         let (index, nodes) = (shared.index.clone(), Arc::clone(&shared.nodes));
         let (checkpointer, snapshots) =
             Checkpointer::open(index, nodes, config.node_grace, directory, verifier);
-        let log = (config.role == Role::Primary)
-            .then(|| open_log(folder, shared.device, |id| shared.kept.read(id).is_some()));
-        let (log, records) = log.transpose().map_err(at)?.unzip();
+        let log = (config.role == Role::Primary).then(|| open_log(folder, shared.device));
+        let (log, contents) = log.transpose().map_err(at)?.unzip();
+        let Contents { records, chunks } = contents.unwrap_or_default();
         let hot = chunks::hot(config.hot_bytes());
         let mut store =
             Self { shared, hot, queues: Vec::new(), compacting: None, threads: Vec::new(), _lock };
-        store.start(checkpointer, log).map_err(at)?;
-        Ok((store, Recovered { snapshots, records: records.unwrap_or_default() }))
+        store.start(checkpointer, log, chunks).map_err(at)?;
+        Ok((store, Recovered { snapshots, records }))
     }
 
     /// Returns at once, unless the part is tens of megabytes ahead of the disk.
@@ -180,15 +182,30 @@ impl Store {
         &self.queues.iter().find(|(owner, _)| *owner == part).expect("a secondary has a tree only").1
     }
 
-    fn start(&mut self, checkpointer: Checkpointer, mut log: Option<Log<Folder>>) -> io::Result<()> {
-        let parts: &[Part] =
-            if log.is_some() { &[Part::Ring, Part::Tree, Part::Depot] } else { &[Part::Tree] };
+    fn start(
+        &mut self,
+        checkpointer: Checkpointer,
+        log: Option<Log<Folder>>,
+        unstowed: Vec<(ChunkId, Blob)>,
+    ) -> io::Result<()> {
         let (sender, chores) = mpsc::sync_channel(background::CHORES);
-        for &part in parts {
-            let lane = Lane::new(part, Arc::clone(&self.shared), sender.clone(), log.take())?;
-            let queue = Arc::new(Queue::new());
-            self.queues.push((part, Arc::clone(&queue)));
-            self.spawn(format!("store-{part:?}"), move |_| lane.run(&queue).inspect_err(|_| queue.close()))?;
+        let tree = self.start_lane(Part::Tree, &sender)?;
+        self.queues.push((Part::Tree, tree));
+        if let Some(log) = log {
+            let (depot, ring) =
+                (self.start_lane(Part::Depot, &sender)?, self.start_lane(Part::Ring, &sender)?);
+            for (id, bytes) in unstowed {
+                self.shared.kept.queue(id, bytes.clone());
+                ring.push(Job::Write(Write::Chunk(id, bytes)), 0, true);
+            }
+            let (scribe, queue) =
+                (Scribe::new(Arc::clone(&self.shared), log, Arc::clone(&ring)), Arc::new(Queue::new()));
+            self.queues.extend([(Part::Depot, depot), (Part::Ring, Arc::clone(&queue))]);
+            self.spawn("store-log".into(), move |_| {
+                let result = scribe.run(&queue);
+                [queue, ring].iter().for_each(|queue| queue.close());
+                result
+            })?;
         }
         let (compacting, stopped) = mpsc::channel();
         self.compacting = Some(compacting);
@@ -200,6 +217,14 @@ impl Store {
             Ok(())
         })?;
         self.spawn("store-index".into(), |shared| background::run(shared, checkpointer, chores))
+    }
+
+    fn start_lane(&mut self, part: Part, chores: &mpsc::SyncSender<Chore>) -> io::Result<Arc<Queue<Job>>> {
+        let (lane, queue) =
+            (Lane::new(part, Arc::clone(&self.shared), chores.clone()), Arc::new(Queue::new()));
+        let jobs = Arc::clone(&queue);
+        self.spawn(format!("store-{part:?}"), move |_| lane.run(&jobs).inspect_err(|_| jobs.close()))?;
+        Ok(queue)
     }
 
     fn spawn(
@@ -296,10 +321,6 @@ fn lock(folder: &Path) -> Result<File, Error> {
     }
 }
 
-fn open_log(
-    folder: &Path,
-    device: Device,
-    survived: impl Fn(&ChunkId) -> bool,
-) -> io::Result<(Log<Folder>, Vec<Blob>)> {
-    Log::open(Folder::open(folder.join("log"), device)?, SEGMENT_BYTES, survived)
+fn open_log(folder: &Path, device: Device) -> io::Result<(Log<Folder>, Contents)> {
+    Log::open(Folder::open(folder.join("log"), device)?, SEGMENT_BYTES)
 }

@@ -58,6 +58,8 @@ struct Contents {
 struct Chunk {
     bytes: Blob,
     synced: bool,
+    /// It is in a synced group of the vote log, and only the log's recovery brings it back after a crash.
+    in_log: bool,
     rotten: bool,
     lease: Option<Leases>,
     synced_lease: Option<Leases>,
@@ -74,7 +76,23 @@ impl SimulatedDisk {
     }
 
     pub fn open_log(&self) -> (Log<MemoryFiles>, Vec<Blob>) {
-        Log::open(self.log.clone(), SEGMENT_BYTES, |id| self.holds(id)).expect("memory does not fail")
+        let (log, contents) = Log::open(self.log.clone(), SEGMENT_BYTES).expect("memory does not fail");
+        self.contents.lock().chunks.retain(|_, chunk| !std::mem::take(&mut chunk.in_log) || chunk.synced);
+        for (id, bytes) in contents.chunks {
+            self.apply(&Write::Chunk(id, bytes));
+            self.hold_in_log(id);
+        }
+        (log, contents.records)
+    }
+
+    pub fn hold_in_log(&self, id: ChunkId) {
+        self.contents.lock().chunks.entry(id).and_modify(|chunk| chunk.in_log = true);
+    }
+
+    /// Syncs in the pack what the log holds.
+    pub fn stow(&self) {
+        let mut contents = self.contents.lock();
+        contents.chunks.values_mut().for_each(|chunk| chunk.synced |= std::mem::take(&mut chunk.in_log));
     }
 
     pub fn recover(&self, directory: &Directory, verifier: &Verifier) -> (Log<MemoryFiles>, Recovered) {
@@ -185,7 +203,8 @@ impl SimulatedDisk {
         contents.cache.clear();
         contents.chunks.retain(|_, chunk| {
             chunk.lease = chunk.synced_lease;
-            std::mem::replace(&mut chunk.synced, true) || !dice.percent(lost)
+            chunk.synced = chunk.synced || !dice.percent(lost);
+            chunk.synced || chunk.in_log
         });
         let survivors = dice.below(contents.unsynced_nodes.len() + 1);
         for name in contents.unsynced_nodes.drain(..).skip(survivors) {
@@ -235,7 +254,11 @@ impl SimulatedDisk {
 
     /// Whether the chunk would be there, and sound, after a power cut.
     pub fn holds(&self, id: &ChunkId) -> bool {
-        self.contents.lock().chunks.get(id).is_some_and(|chunk| chunk.synced && !chunk.rotten)
+        self.contents
+            .lock()
+            .chunks
+            .get(id)
+            .is_some_and(|chunk| (chunk.synced || chunk.in_log) && !chunk.rotten)
     }
 }
 

@@ -20,6 +20,9 @@ use crate::Dice;
 /// What a poll costs, so that a machine that is always due still lets time pass.
 const POLL_TIME: Duration = Duration::from_micros(20);
 
+/// How often the ring's pack is synced, beside at each checkpoint.
+const SYNCS_TO_A_STOW: u64 = 32;
+
 /// What a process does next.
 pub enum Task {
     Input(Part, Input),
@@ -197,9 +200,13 @@ impl Process {
                     Write::Mark => self.log.mark(),
                     Write::Forget => self.log.forget(),
                     Write::Shred => self.log.shred(),
-                    Write::Chunk(id, _) => self.log.accompany(*id),
+                    Write::Chunk(id, bytes) => self.log.carry(*id, bytes.clone()),
                     _ => {}
                 }
+            }
+            if self.log.is_overloaded() {
+                commit.writes.iter().for_each(|write| self.disk.harden(write));
+                self.log.unload();
             }
             self.log.write().expect("memory does not fail");
         }
@@ -211,10 +218,19 @@ impl Process {
     fn finish_commit(&mut self, now: Now, at: usize, out: &mut Vec<Effect>) {
         let Thread { part, in_flight, .. } = &mut self.threads[at];
         let Commit { writes, ticket, checkpoints } = in_flight.take().expect("a commit was begun");
-        writes.iter().for_each(|write| self.disk.harden(write));
+        for write in &writes {
+            match write {
+                Write::Chunk(id, _) if *part == Part::Ring => self.disk.hold_in_log(*id),
+                write => self.disk.harden(write),
+            }
+        }
         if *part == Part::Ring {
-            self.log.sync().expect("memory does not fail");
+            self.log.sync().and_then(|()| self.log.tidy()).expect("memory does not fail");
             self.syncs += 1;
+            if !checkpoints.is_empty() || self.syncs.is_multiple_of(SYNCS_TO_A_STOW) {
+                self.disk.stow();
+                self.log.stowed(self.log.progress());
+            }
         }
         for (ticket, snapshots) in checkpoints {
             self.checkpointer_free = self.checkpointer_free.max(now.instant) + self.dice.millis(1..400);

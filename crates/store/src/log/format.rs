@@ -12,7 +12,7 @@ use keel_proof::{Blob, Hash, encode};
 pub const SECTOR: usize = 512;
 pub const FIRST_GROUP: u64 = 4096;
 
-const FORMAT: u32 = 1;
+const FORMAT: u32 = 2;
 const CHECKSUM: usize = size_of::<Hash>();
 /// A group starts with its checksum and its length.
 const PREFIX: usize = CHECKSUM + size_of::<u32>();
@@ -33,7 +33,9 @@ pub struct Header {
 pub struct Group {
     /// The number of the first record that is still needed.
     pub floor: u64,
-    pub chunks: Vec<ChunkId>,
+    /// The first record of the oldest group whose chunks are not yet stowed.
+    pub laden_from: Option<u64>,
+    pub chunks: Vec<(ChunkId, Blob)>,
     pub records: Vec<Blob>,
 }
 
@@ -63,9 +65,16 @@ impl Header {
 }
 
 impl Group {
+    /// Segments that end before this record can go.
+    pub fn needed_from(&self) -> u64 {
+        self.laden_from.map_or(self.floor, |laden| laden.min(self.floor))
+    }
+
     /// The group's bytes and its checksum.
     pub fn encode(&self, previous: Hash) -> (Vec<u8>, Hash) {
-        let mut bytes = vec![0; PREFIX];
+        let size = borsh::object_length(self).expect("a group has a size");
+        let mut bytes = Vec::with_capacity(PREFIX + size);
+        bytes.resize(PREFIX, 0);
         self.serialize(&mut bytes).expect("writing to memory cannot fail");
         let length = u32::try_from(bytes.len() - PREFIX).expect("a group is far smaller than 4 GiB");
         let checksum = checksum(previous, &bytes[PREFIX..]);

@@ -5,8 +5,7 @@
 //!
 //! - One group is in flight at a time, so only the last can be torn.
 //! - A segment's header says how far it was synced. What is unreadable before that is damage, not a tear.
-//! - A group lists the chunks written with it, which are synced at the same time in another file. A last
-//!   group whose chunks did not survive counts as torn.
+//! - A group carries the chunks written with it. Recovery returns them until they are stowed elsewhere.
 //! - A segment gets its name only once its header and first group are synced.
 //! - Forgotten records linger, in a segment that is still in use or is kept for reuse, unless they are shredded.
 //!
@@ -34,15 +33,21 @@ use format::{FIRST_GROUP, Group, Header};
 /// The name of a new file until it is a segment. Segments count from 1.
 const SCRATCH: u64 = 0;
 
-/// Forgotten segments kept for reuse, because overwriting syncs faster than appending.
-const SPARES: usize = 8;
+/// To carry more in one group would take longer than to wait for its pack. It also keeps a disk that is
+/// falling behind from writing everything twice.
+const CARGO_BYTES: usize = 512 << 10;
 
 pub struct Log<F> {
     files: F,
     segment_bytes: u64,
     /// The segments with records that are still needed, oldest first.
     segments: VecDeque<Header>,
+    /// Forgotten segments kept for reuse, because overwriting syncs faster than appending.
     spares: Vec<u64>,
+    /// As many as were last forgotten at once, and one more.
+    spares_wanted: usize,
+    /// Where each group begins whose chunks are not yet stowed.
+    laden: VecDeque<u64>,
     /// The checksum of the last group written, and the number of the next record.
     chain: Hash,
     written: u64,
@@ -56,22 +61,30 @@ pub struct Log<F> {
     in_flight: Option<Flight>,
 }
 
+/// What a log held when it was opened.
+#[derive(Default)]
+pub struct Contents {
+    pub records: Vec<Blob>,
+    /// They must be stowed again.
+    pub chunks: Vec<(ChunkId, Blob)>,
+}
+
+/// Stands for all the groups that were written before some moment.
+#[derive(Clone, Copy)]
+pub struct Progress(u64);
+
 /// A group that is written and not yet synced.
 struct Flight {
     file: u64,
     end: u64,
-    floor: u64,
+    needed_from: u64,
 }
 
 impl<F: Files> Log<F> {
-    /// Recovers the records, and makes sure that they stay. `survived` tells whether a chunk is durable.
+    /// Recovers the records, and makes sure that they stay.
     /// A log of a later format is an error of kind [`io::ErrorKind::Unsupported`].
-    pub fn open(
-        mut files: F,
-        segment_bytes: u64,
-        survived: impl Fn(&ChunkId) -> bool,
-    ) -> io::Result<(Self, Vec<Blob>)> {
-        let found = match recovery::scan(&files, survived)? {
+    pub fn open(mut files: F, segment_bytes: u64) -> io::Result<(Self, Contents)> {
+        let found = match recovery::scan(&files)? {
             Ok(found) => found,
             Err(damage) => {
                 tracing::error!("the vote log is damaged ({damage}): it is set aside, with its voting key");
@@ -83,9 +96,11 @@ impl<F: Files> Log<F> {
             files,
             segment_bytes,
             segments: found.segments,
+            spares_wanted: found.spares.len(),
             spares: found.spares,
+            laden: found.laden_from.into_iter().collect(),
             chain: found.chain,
-            written: found.floor + found.records.len() as u64,
+            written: found.floor + found.contents.records.len() as u64,
             mark: found.floor,
             shred_below: 0,
             shredded: Vec::new(),
@@ -97,18 +112,38 @@ impl<F: Files> Log<F> {
             // process left in the page cache.
             log.write_group(last.number, last.synced)?;
             log.files.sync_names()?;
-            log.sync()?;
+            log.sync().and_then(|()| log.tidy())?;
         }
-        Ok((log, found.records))
+        Ok((log, found.contents))
     }
 
     pub fn append(&mut self, record: Blob) {
         self.next.records.push(record);
     }
 
-    /// The caller syncs this chunk along with the next group, before it calls [`Log::settle`].
-    pub fn accompany(&mut self, chunk: ChunkId) {
-        self.next.chunks.push(chunk);
+    pub fn carry(&mut self, id: ChunkId, bytes: Blob) {
+        self.next.chunks.push((id, bytes));
+    }
+
+    /// Whether the next group cannot carry its chunks. The caller must then stow them, and unload it.
+    pub fn is_overloaded(&self) -> bool {
+        let Group { chunks, records, .. } = &self.next;
+        // A group is known by its first record.
+        !chunks.is_empty() && records.is_empty()
+            || chunks.iter().map(|(_, bytes)| bytes.len()).sum::<usize>() > CARGO_BYTES
+    }
+
+    pub fn unload(&mut self) {
+        self.next.chunks.clear();
+    }
+
+    pub fn progress(&self) -> Progress {
+        Progress(self.written)
+    }
+
+    /// The chunks of these groups are durable elsewhere.
+    pub fn stowed(&mut self, Progress(before): Progress) {
+        self.laden.retain(|first| *first >= before);
     }
 
     pub fn mark(&mut self) {
@@ -129,8 +164,8 @@ impl<F: Files> Log<F> {
     /// Writes what was appended as one group, if there is any record.
     pub fn write(&mut self) -> io::Result<()> {
         assert!(self.in_flight.is_none(), "one group is in flight at a time");
+        assert!(!self.is_overloaded(), "the caller stows what a group cannot carry");
         if self.next.records.is_empty() {
-            self.next.chunks.clear();
             return Ok(());
         }
         let closed = |last: &Header| last.first_record < self.shred_below && self.shred_below <= self.written;
@@ -142,14 +177,10 @@ impl<F: Files> Log<F> {
         }
     }
 
-    /// Makes the group in flight durable. Its chunks may be syncing meanwhile.
-    pub fn flush(&mut self) -> io::Result<()> {
-        self.in_flight.as_ref().map_or(Ok(()), |flight| self.files.sync(flight.file))
-    }
-
-    /// Records that the group in flight and its chunks are durable, as they must be by now.
-    pub fn settle(&mut self) -> io::Result<()> {
-        let Some(Flight { file, end, floor }) = self.in_flight.take() else { return Ok(()) };
+    /// Makes the group in flight durable.
+    pub fn sync(&mut self) -> io::Result<()> {
+        let Some(Flight { file, end, needed_from }) = self.in_flight.take() else { return Ok(()) };
+        self.files.sync(file)?;
         let last = self.segments.back_mut().expect("a group is written to a segment");
         last.synced = end;
         let (number, header) = (last.number, last.encode());
@@ -158,22 +189,31 @@ impl<F: Files> Log<F> {
         }
         // This reaches the disk with the next sync, at no cost to this one.
         self.files.write(number, 0, &header)?;
-        self.retire_below(floor)
+        self.retire_below(needed_from)
     }
 
-    /// Flushes and settles, for a caller whose chunks are durable already.
-    pub fn sync(&mut self) -> io::Result<()> {
-        self.flush()?;
-        self.settle()
+    /// Does, right after a sync, the work on files that would otherwise hold up a later one.
+    pub fn tidy(&mut self) -> io::Result<()> {
+        if self.segments.back().is_some_and(|last| last.synced >= self.segment_bytes) {
+            self.start_segment().and_then(|()| self.sync())
+        } else {
+            let surplus = self.spares.len() > self.spares_wanted;
+            self.spares.pop_if(|_| surplus).map_or(Ok(()), |spare| self.files.remove(spare))
+        }
     }
 
     fn write_group(&mut self, file: u64, offset: u64) -> io::Result<()> {
+        if !self.next.chunks.is_empty() {
+            self.laden.push_back(self.written);
+        }
+        self.next.laden_from = self.laden.front().copied();
         let floor = self.next.floor;
         let group = mem::replace(&mut self.next, Group { floor, ..Group::default() });
         let (bytes, chain) = group.encode(self.chain);
         self.chain = chain;
         self.written += group.records.len() as u64;
-        self.in_flight = Some(Flight { file, end: offset + bytes.len() as u64, floor });
+        self.in_flight =
+            Some(Flight { file, end: offset + bytes.len() as u64, needed_from: group.needed_from() });
         self.files.write(file, offset, &bytes)
     }
 
@@ -201,12 +241,15 @@ impl<F: Files> Log<F> {
     }
 
     fn retire_below(&mut self, floor: u64) -> io::Result<()> {
+        let before = self.segments.len();
         while self.segments.get(1).is_some_and(|second| second.first_record <= floor) {
             let reusable = self.segments[0].first_record >= self.shred_below;
             let heap = if reusable { &mut self.spares } else { &mut self.shredded };
             heap.extend(self.segments.pop_front().map(|oldest| oldest.number));
         }
-        let surplus = self.spares.drain(SPARES.min(self.spares.len())..);
-        surplus.chain(self.shredded.drain(..)).try_for_each(|file| self.files.remove(file))
+        if self.segments.len() < before {
+            self.spares_wanted = before - self.segments.len() + 1;
+        }
+        self.shredded.drain(..).try_for_each(|file| self.files.remove(file))
     }
 }

@@ -3,11 +3,10 @@
 use std::collections::VecDeque;
 use std::io;
 
-use keel_proof::content::ChunkId;
-use keel_proof::{Blob, Hash};
+use keel_proof::Hash;
 
 use super::format::{FIRST_GROUP, Group, Header};
-use super::{Files, SCRATCH};
+use super::{Contents, Files, SCRATCH};
 
 #[derive(Default)]
 pub struct Found {
@@ -15,9 +14,10 @@ pub struct Found {
     pub segments: VecDeque<Header>,
     pub spares: Vec<u64>,
     pub chain: Hash,
-    /// The number of the first of `records`.
+    /// The number of the first record.
     pub floor: u64,
-    pub records: Vec<Blob>,
+    pub laden_from: Option<u64>,
+    pub contents: Contents,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -36,7 +36,7 @@ struct Segment {
     groups: Vec<(Group, Hash, u64)>,
 }
 
-pub fn scan(files: &impl Files, survived: impl Fn(&ChunkId) -> bool) -> io::Result<Result<Found, Damage>> {
+pub fn scan(files: &impl Files) -> io::Result<Result<Found, Damage>> {
     let mut names = files.list()?;
     names.retain(|name| *name != SCRATCH);
     let Some(&newest) = names.iter().max() else { return Ok(Ok(Found::default())) };
@@ -45,18 +45,21 @@ pub fn scan(files: &impl Files, survived: impl Fn(&ChunkId) -> bool) -> io::Resu
         Ok(last) => last,
         Err(damage) => return Ok(Err(damage)),
     };
-    last.cut_if_torn(survived);
+
     let (Some((group, chain, end)), header) = (last.groups.last(), &mut last.header) else {
         return Ok(Err(Damage::Group(newest)));
     };
     header.synced = *end;
-    let (floor, chain) = (group.floor, *chain);
+    let (floor, laden_from, needed_from, chain) =
+        (group.floor, group.laden_from, group.needed_from(), *chain);
 
-    let mut needed = VecDeque::from([last]);
-    while needed[0].header.first_record > floor {
+    let mut needed = VecDeque::from([last.without_stowed(laden_from)]);
+    while needed[0].header.first_record > needed_from {
         let number = needed[0].header.number - 1;
         match Segment::read(files, number)? {
-            Ok(earlier) if earlier.leads_to(&needed[0].header) => needed.push_front(earlier),
+            Ok(earlier) if earlier.leads_to(&needed[0].header) => {
+                needed.push_front(earlier.without_stowed(laden_from))
+            }
             Ok(_) => return Ok(Err(Damage::Group(number))),
             Err(damage) => return Ok(Err(damage)),
         }
@@ -65,9 +68,13 @@ pub fn scan(files: &impl Files, survived: impl Fn(&ChunkId) -> bool) -> io::Resu
     let Header { number: oldest, first_record, .. } = needed[0].header;
     names.retain(|name| *name < oldest);
     let segments = needed.iter().map(|segment| segment.header.clone()).collect();
-    let groups = needed.into_iter().flat_map(|segment| segment.groups);
-    let records = groups.flat_map(|(group, ..)| group.records).skip((floor - first_record) as usize);
-    Ok(Ok(Found { segments, spares: names, chain, floor, records: records.collect() }))
+    let mut contents = Contents::default();
+    for (group, ..) in needed.into_iter().flat_map(|segment| segment.groups) {
+        contents.records.extend(group.records);
+        contents.chunks.extend(group.chunks);
+    }
+    contents.records.drain(..(floor - first_record) as usize);
+    Ok(Ok(Found { segments, spares: names, chain, floor, laden_from, contents }))
 }
 
 impl Segment {
@@ -88,14 +95,14 @@ impl Segment {
         Ok(if end < header.synced { Err(Damage::Group(number)) } else { Ok(Self { header, groups }) })
     }
 
-    /// A segment's first group was settled before the segment got its name, so it is never torn.
-    fn cut_if_torn(&mut self, survived: impl Fn(&ChunkId) -> bool) {
-        if let [_, .., (group, _, end)] = &self.groups[..]
-            && *end > self.header.synced
-            && !group.chunks.iter().all(survived)
-        {
-            self.groups.pop();
+    /// Most of a log's bytes are chunks that nobody needs any more, so they are dropped segment by segment.
+    fn without_stowed(mut self, laden_from: Option<u64>) -> Self {
+        let mut first = self.header.first_record;
+        for (group, ..) in &mut self.groups {
+            group.chunks.retain(|_| laden_from.is_some_and(|laden| first >= laden));
+            first += group.records.len() as u64;
         }
+        self
     }
 
     fn leads_to(&self, next: &Header) -> bool {

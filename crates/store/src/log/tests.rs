@@ -6,7 +6,8 @@ use super::*;
 const SEGMENT_BYTES: u64 = FIRST_GROUP + 2000;
 
 fn open(files: &MemoryFiles) -> (Log<MemoryFiles>, Vec<Blob>) {
-    Log::open(files.clone(), SEGMENT_BYTES, |_| true).unwrap()
+    let (log, contents) = Log::open(files.clone(), SEGMENT_BYTES).unwrap();
+    (log, contents.records)
 }
 
 fn record(number: usize) -> Blob {
@@ -14,7 +15,7 @@ fn record(number: usize) -> Blob {
 }
 
 fn commit(log: &mut Log<MemoryFiles>) -> io::Result<()> {
-    log.write().and_then(|()| log.sync())
+    log.write().and_then(|()| log.sync()).and_then(|()| log.tidy())
 }
 
 /// A log of several segments, one record to a group.
@@ -85,7 +86,7 @@ proptest! {
                     files.fail_after(Some(in_commit));
                     commit(&mut log).ok();
                     files.fail_after(Some(recovery));
-                    Log::open(files.clone(), SEGMENT_BYTES, |_| true).ok();
+                    Log::open(files.clone(), SEGMENT_BYTES).ok();
                     lost.iter_mut().for_each(|lost| files.lose_power(|| lost.next().unwrap()));
                     files.fail_after(None);
                     let records;
@@ -139,15 +140,31 @@ fn a_log_works_again_after_amnesia() {
 }
 
 #[test]
-fn a_group_whose_chunk_was_lost_is_cut_for_good() {
+fn a_chunk_comes_back_until_it_is_stowed_even_if_its_records_are_forgotten() {
+    let chunk = |number: u8| {
+        (ChunkId { project: keel_proof::ProjectId(1), hash: Hash([number; 32]) }, record(number.into()))
+    };
+    let carried = |files: &MemoryFiles| Log::open(files.copy(), SEGMENT_BYTES).unwrap().1.chunks;
     let (files, mut log) = filled(1);
-    log.accompany(ChunkId { project: keel_proof::ProjectId(1), hash: Hash::default() });
-    log.append(record(1));
-    log.write().and_then(|()| log.flush()).unwrap();
-    assert_eq!(open(&files.copy()).1, [record(0), record(1)]);
-    assert_eq!(Log::open(files.clone(), SEGMENT_BYTES, |_| false).unwrap().1, [record(0)]);
+    let mut progress = Vec::new();
+    for number in 0..20 {
+        let (id, bytes) = chunk(number);
+        log.carry(id, bytes);
+        log.mark();
+        log.append(record(0));
+        log.forget();
+        commit(&mut log).unwrap();
+        progress.push(log.progress());
+    }
     files.lose_power(|| true);
-    assert_eq!(open(&files).1, [record(0)]);
+    assert_eq!(carried(&files), Vec::from_iter((0..20).map(chunk)));
+
+    log.stowed(progress[16]);
+    log.append(record(1));
+    commit(&mut log).unwrap();
+    // A restart leaves them carried.
+    assert_eq!(open(&files).1, [record(0), record(1)]);
+    assert_eq!(carried(&files), Vec::from_iter((17..20).map(chunk)));
 }
 
 #[test]
@@ -169,10 +186,10 @@ fn forgetting_bounds_the_files() {
 fn a_later_format_is_refused_and_left_alone() {
     let (mut files, _) = filled(1);
     let mut header = files.read(1).unwrap().unwrap()[..480].to_vec();
-    header[0] = 2;
+    header[0] = 3;
     header.extend(Hash::of_bytes(&header).0);
     files.write(1, 0, &header).unwrap();
-    let error = Log::open(files.clone(), SEGMENT_BYTES, |_| true).err().unwrap();
+    let error = Log::open(files.clone(), SEGMENT_BYTES).err().unwrap();
     assert_eq!(error.kind(), io::ErrorKind::Unsupported);
     assert_eq!(files.list().unwrap(), [1]);
 }

@@ -40,6 +40,8 @@ fn used_primary() -> Server {
     (0..10)
         .map(|n| chunk(n, 1000))
         .for_each(|(id, bytes)| running.store.write(Part::Ring, Write::Chunk(id, bytes)));
+    // With no record to ride with, so that the pack has the only copy of each.
+    running.sync(Part::Ring);
     running.store.write(Part::Ring, Write::Record(record("vote")));
     running.sync(Part::Ring);
     running.checkpoint(server.certify(5, &saved(&State::empty(running.store.nodes(RING)), 0..500)));
@@ -123,6 +125,18 @@ fn a_lost_pack_is_not_claimed_to_be_kept() {
     drop(server.start());
     fs::remove_dir_all(server.path("packs")).unwrap();
     assert!(!server.start().store.keeps(&chunk(0, 1000).0));
+}
+
+#[test]
+fn synced_content_that_never_reached_its_pack_comes_back_from_the_log() {
+    let (server, (id, bytes)) = (Server::new(Role::Primary), chunk(0, 1000));
+    let running = server.start();
+    running.store.write(Part::Ring, Write::Chunk(id, bytes.clone()));
+    running.store.write(Part::Ring, Write::Record(record("vote")));
+    running.sync(Part::Ring);
+    drop(running);
+    fs::remove_dir_all(server.path("packs")).unwrap();
+    assert_eq!(server.start().store.chunk(&id), Some(bytes));
 }
 
 #[test]
