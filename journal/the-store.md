@@ -5,6 +5,8 @@ second. In the lab eight primaries share one disk of about 500 MB/s.
 
 ## Content is written once, and synced beside the log
 
+*Since replaced: see [One file for a vote](one-file-for-a-vote.md).*
+
 Putting content in the vote log would make a commit one sync, and then every byte would be written again when
 the log is dropped. Eight primaries would need 480 MB/s. Keeping it in fjall had measured 2 to 4.4 times the
 bytes. So content goes to packs, which are never rewritten, and a second thread syncs the pack while the first

@@ -1,0 +1,27 @@
+# Sharing one machine's cores
+
+**The problem.** On one 32-core machine `peak.toml` was not carried: the worst p99 was 3 to 9 s. We blamed the disk, which
+eight primaries share, because a run with its data in memory had done much better.
+
+**That guess was wrong.** A small program that made eight primaries' writes and syncs, and nothing else, waited 0.6 ms at the
+median and 1.8 at p99. In the real run a sync took 4 to 7 ms, and over 100 at p99. `vmstat` showed why: 80 threads ready to run,
+and 18% of the cores idle. The kernel's own counts agreed that threads waited for a core two to three times as long as they ran.
+Some 400 threads wake each other 200,000 times a second, and this kernel queues them on the cores of their wakers.
+
+| at peak, one run each, on a machine that did nothing else | excess: median | worst p99 |
+|---|---|---|
+| as it was | 564 | 8,273 |
+| short time slices for the threads that a vote passes through | 551 | 9,820 |
+| those, and every other thread at nice 5 | 221 | 2,962, and reads 2,786 |
+| huge pages, and no memory given back | 246 | 4,952 |
+| primaries, secondaries and users each held to their own cores | 1,055 | 10,982 |
+| **each site held to four cores** | **121** | **298** |
+| as it was, at 60% of the load | 59 | 178 |
+| each site held to four cores, at 60% | 32 | 56 |
+
+The variants were applied to the running processes from outside, so no commit holds them.
+
+**What we chose.** The lab holds each site to a run of cores while the machine is busy (`lab/src/cores.rs`). Four each would be
+wrong for a workload that loads one site, so the runs follow what each site has lately used. It is a change to the lab and not to
+Keel: real sites have machines of their own. So a comparison with an older commit on one machine overstates what Keel itself
+gained, unless the new one is run with `--any-core`. `docs/benchmarks.md` gives both.
