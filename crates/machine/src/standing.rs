@@ -12,7 +12,8 @@ use crate::hedges::PRICE;
 /// One slow moment fails the few questions that are in flight, and must not move a site's traffic.
 const FORGIVEN: u32 = 3 * PRICE;
 const WORST: u32 = 6 * PRICE;
-const FIRST_AVOIDANCE: Duration = Duration::from_millis(250);
+/// Short, since the one that stands in is often a member of the ring.
+const FIRST_AVOIDANCE: Duration = Duration::from_millis(50);
 const LONGEST_AVOIDANCE: Duration = Duration::from_secs(4);
 
 #[derive(Default)]
