@@ -62,8 +62,10 @@ impl Process {
             sync_ms: setup.workload.cluster.sync_ms.ceil() as u64,
             ..Config::default()
         };
-        if let Some(bytes) = self.plan.cache_bytes.filter(|_| seat.role == Role::Secondary) {
-            config.cache_bytes = bytes;
+        if seat.role == Role::Secondary {
+            config.cache_bytes = self.plan.cache_bytes.unwrap_or(config.cache_bytes);
+            config.memory_bytes =
+                setup.workload.cluster.secondary_memory_bytes.unwrap_or(config.memory_bytes);
         }
         self.folder.create(&seat.identity(setup), voting.as_ref())?;
         self.folder.join(&self.plan.directory.founding, &config)?;

@@ -42,6 +42,8 @@ pub struct Workload {
 pub struct Cluster {
     pub primaries_per_site: u32,
     pub secondaries_per_site: u32,
+    /// Each secondary's `memory_bytes`.
+    pub secondary_memory_bytes: Option<u64>,
     pub sign_ms: f64,
     pub sync_ms: f64,
     pub delay_scale: f64,
@@ -164,7 +166,14 @@ impl Default for Workload {
 
 impl Default for Cluster {
     fn default() -> Self {
-        Self { primaries_per_site: 1, secondaries_per_site: 2, sign_ms: 0.0, sync_ms: 0.0, delay_scale: 1.0 }
+        Self {
+            primaries_per_site: 1,
+            secondaries_per_site: 2,
+            secondary_memory_bytes: None,
+            sign_ms: 0.0,
+            sync_ms: 0.0,
+            delay_scale: 1.0,
+        }
     }
 }
 
