@@ -17,13 +17,23 @@ const RESERVE: u32 = 64 * PRICE;
 /// A server that is merely busy says something in this time, so it costs nothing to leave one that does not.
 const SILENCE: Duration = Duration::from_millis(150);
 
+/// One that owes an answer and says nothing for this long is not waited for at all.
+const MUTENESS: Duration = Duration::from_millis(500);
+
 /// No question is held back for longer, or a server could keep it by answering others.
 const LONGEST_HOLD: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub struct Hedges {
     spent: u32,
-    heard: BTreeMap<ServerId, Instant>,
+    lines: BTreeMap<ServerId, Line>,
+}
+
+#[derive(Default)]
+struct Line {
+    heard: Instant,
+    /// The first question since then.
+    asked: Option<Instant>,
 }
 
 impl Hedges {
@@ -35,7 +45,12 @@ impl Hedges {
     }
 
     pub fn heard(&mut self, now: Instant, server: ServerId) {
-        self.heard.insert(server, now);
+        self.lines.insert(server, Line { heard: now, asked: None });
+    }
+
+    /// Notes a question to this server. Returns whether its answer is worth waiting for.
+    pub fn asks(&mut self, now: Instant, server: ServerId) -> bool {
+        now.since(*self.lines.entry(server).or_default().asked.get_or_insert(now)) < MUTENESS
     }
 
     /// Whether a question that was `asked` of this server, and was `due` by now, may go to another. `patience`
@@ -48,7 +63,7 @@ impl Hedges {
         due: Instant,
         patience: u32,
     ) -> bool {
-        let quiet_since = self.heard.get(&server).map_or(asked, |heard| asked.max(*heard));
+        let quiet_since = self.lines.get(&server).map_or(asked, |line| asked.max(line.heard));
         if now.since(quiet_since) >= SILENCE * patience || now.since(due) >= LONGEST_HOLD * patience {
             return true;
         }

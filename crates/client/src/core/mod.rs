@@ -268,6 +268,9 @@ impl Core {
 
     /// Tells that the link to a server broke or came back. Links count as up until told otherwise.
     pub fn link(&mut self, now: Now, server: ServerId, up: bool, out: &mut Vec<Output>) {
+        if up {
+            self.knowledge.hedges.heard(now.instant, server);
+        }
         if self.knowledge.set_link(server, up) && !up {
             for tag in self.pending.keys().copied().collect::<Vec<_>>() {
                 self.run(now, tag, out, |errand, turn| errand.lost(turn, server));

@@ -48,6 +48,7 @@ enum Duty {
 /// The next server to ask, and what its answer may take.
 pub(crate) struct Choice {
     pub server: ServerId,
+    pub is_our_secondary: bool,
     pub network: Duration,
     pub slack: Duration,
 }
@@ -129,7 +130,13 @@ impl Route {
         };
         let stop = &mut self.stops[index];
         stop.standing.asked(now);
-        Some(Choice { server: stop.server, network: stop.least + stop.fetch, slack: self.slack.allowed() })
+        let is_our_secondary = index < self.local && stop.duty != Duty::Member;
+        Some(Choice {
+            server: stop.server,
+            is_our_secondary,
+            network: stop.least + stop.fetch,
+            slack: self.slack.allowed(),
+        })
     }
 
     fn is_deserted(&mut self, now: Instant, servers: &Servers) -> bool {

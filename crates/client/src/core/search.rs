@@ -133,6 +133,13 @@ impl<Q: Question> Search<Q> {
         self.due = now + choice.network + choice.slack * self.patience() + self.allowance;
         self.wake = self.due;
         turn.send(choice.server, self.question.message(turn));
+        // A secondary of ours that has gone mute is still asked, so that it can come back, but the next is too.
+        if choice.is_our_secondary
+            && self.allowance.is_zero()
+            && !turn.knowledge.hedges.asks(now, choice.server)
+        {
+            self.move_on(turn);
+        }
     }
 
     fn found(&self, turn: &mut Turn, server: ServerId) {

@@ -37,10 +37,14 @@ fn denial(moment: &Moment, ring: &Ring, read: &Read) -> Reply {
     Reply::Denied { answer, freshness: read.nonce.map(|nonce| moment.freshness(nonce)) }
 }
 
+fn latest(ring: &Ring, recency: Recency) -> Operation {
+    let span = Some(Span { start: 0, end: u64::MAX });
+    Operation::Read { query: Query::Latest(ring.key("a")), span, recency }
+}
+
 impl Stage {
     pub fn read(&mut self, ring: &Ring, recency: Recency) -> (ServerId, Read) {
-        let span = Some(Span { start: 0, end: u64::MAX });
-        self.start(Operation::Read { query: Query::Latest(ring.key("a")), span, recency });
+        self.start(latest(ring, recency));
         self.asked()
     }
 
@@ -192,7 +196,13 @@ fn a_silent_server_is_hedged_then_avoided_then_probed() {
     }
     assert_ne!(stage.read_from(&two, &ring, b"two"), silent);
     stage.pass(Duration::from_secs(1));
-    assert_eq!(stage.read_from(&two, &ring, b"two"), silent);
+    stage.start(latest(&ring, PLAIN));
+    let [(probed, Message::Tree(ToTree::Read(read))), _] = &stage.sent()[..] else {
+        panic!("the probe of a mute server must not keep its reader waiting")
+    };
+    assert_eq!(*probed, silent);
+    stage.reply(silent, honest(&two, read, b"two"));
+    assert_eq!(stage.bytes(), b"two");
     assert_eq!(stage.read_from(&two, &ring, b"two"), silent);
     assert_eq!(stage.liars(), []);
 }
@@ -208,6 +218,7 @@ fn a_late_server_keeps_its_place_while_the_others_are_late_too() {
         stage.pass(Duration::from_millis(500));
         stage.reply(next, honest(&two, &read, b"two"));
         assert_eq!(stage.bytes(), b"two");
+        stage.reply(first, honest(&two, &read, b"two"));
     }
 }
 
