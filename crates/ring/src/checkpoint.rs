@@ -13,10 +13,15 @@ use crate::step::Step;
 /// A restart replays about this much work. Shorter periods rewrite the same nodes more often.
 const PERIOD: Duration = Duration::from_secs(10);
 
+/// This many updates cut a period short, so that neither memory nor a restart grows with the load.
+const UPDATES: u64 = 40_000;
+
 pub(crate) struct Checkpoints {
     last: Ticket,
     /// `None` while one is being stored.
     due: Option<Instant>,
+    /// How many the seats had made final at the last one.
+    updates: u64,
     /// The one after which the log may be cut.
     marked: Option<Ticket>,
     /// The first states of offshoots, which have no log to replay.
@@ -30,6 +35,7 @@ impl Checkpoints {
     pub fn new(now: Instant, phase: u8) -> Self {
         Self {
             last: Ticket(0),
+            updates: 0,
             marked: None,
             newborn: Vec::new(),
             due: Some(now + PERIOD * u32::from(phase) / 256),
@@ -38,9 +44,11 @@ impl Checkpoints {
     }
 
     pub fn tick(&mut self, step: &mut Step, seats: &BTreeMap<RingId, Seat>) {
-        if self.due.take_if(|due| *due <= step.instant()).is_none() {
+        let updates = seats.values().map(Seat::updates).sum();
+        if self.due.take_if(|due| *due <= step.instant() || self.updates + UPDATES <= updates).is_none() {
             return;
         }
+        self.updates = updates;
         step.out.push(Action::Write(Write::Mark));
         step.log_key();
         for seat in seats.values() {

@@ -60,6 +60,11 @@ impl Membership {
 }
 
 impl Seat {
+    /// How many it has made final since the server started.
+    pub fn updates(&self) -> u64 {
+        self.membership.updates
+    }
+
     pub fn wants_a_seat(&self) -> bool {
         self.is_member() || self.membership.joining.is_some()
     }

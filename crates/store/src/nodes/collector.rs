@@ -17,6 +17,7 @@ use keel_proof::map::{self, MissingNode, Node, NodeSource};
 
 use super::archive::{Archive, LEAST_SEGMENT_BYTES, Segment};
 use super::segment::Tag;
+use super::{size_of_all, write_gently};
 
 /// A segment is retired when less than this much of it is live. So three bytes freed cost at most two written.
 const LIVE_PERCENT: u64 = 40;
@@ -65,9 +66,9 @@ impl Collector {
             // What lies below a lost node is unknown, so nothing goes until the ring has mended it.
             self.choose_victims(archive, root).unwrap_or_else(|_| self.settled_bytes = archive.bytes());
         }
-        let mut moved = 0;
-        while let Some(victim) = self.victims.pop_if(|_| moved < written.max(LEAST_STEP_BYTES)) {
-            moved += self.retire(archive, victim)?;
+        let (mut moved, quota) = (0, written.max(LEAST_STEP_BYTES));
+        while let Some(victim) = self.victims.pop_if(|_| moved < quota) {
+            moved += self.retire(archive, victim, quota)?;
         }
         if self.victims.is_empty() {
             self.live = Vec::new();
@@ -111,14 +112,14 @@ impl Collector {
     }
 
     /// Gives the bytes moved.
-    fn retire(&mut self, archive: &Archive, number: u32) -> io::Result<usize> {
+    fn retire(&mut self, archive: &Archive, number: u32, quota: usize) -> io::Result<usize> {
         let mut nodes = Vec::new();
         for label in archive.retire(number)?.into_iter().filter(|it| self.live.binary_search(&it.tag).is_ok())
         {
             nodes.extend(archive.read_at(label, number)?.map(Arc::new));
         }
-        let moved = super::write_gently(archive, &nodes, |_| ())?;
+        write_gently(archive, &nodes, quota, |_| ())?;
         self.retired.push_back((number, Instant::now(), self.checkpoints));
-        Ok(moved)
+        Ok(size_of_all(&nodes))
     }
 }

@@ -23,9 +23,10 @@ pub use collector::Collector;
 /// Nodes are synced in pieces of about this size, since a vote's sync may queue behind one.
 const PIECE_BYTES: usize = 512 << 10;
 
-/// Pieces are this far apart, unless the whole would then take longer than its limit.
+/// Pieces are this far apart, unless the whole would then take longer than its limit. Until a checkpoint
+/// and the collection after it are over, the next one's nodes pile up in memory.
 const PIECE_SPACING: Duration = Duration::from_millis(25);
-const LONGEST_WRITE: Duration = Duration::from_secs(4);
+const LONGEST_WRITE: Duration = Duration::from_secs(2);
 
 /// Two rings may have a node in common, and each keeps its own.
 type Name = (RingId, Hash);
@@ -118,10 +119,12 @@ impl Nodes {
 
     /// Stores a map's new nodes durably, children first, so that the map can let go of them. Gives their size.
     pub fn flush(&self, ring: RingId, nodes: &[Arc<Node>]) -> io::Result<usize> {
-        write_gently(&self.archive(ring), nodes, |node| {
+        let bytes = size_of_all(nodes);
+        write_gently(&self.archive(ring), nodes, bytes, |node| {
             self.decoded.insert((ring, node.hash()), Arc::clone(node));
             node.mark_flushed();
-        })
+        })?;
+        Ok(bytes)
     }
 
     pub fn delete_all(&self, ring: RingId) -> io::Result<()> {
@@ -141,16 +144,24 @@ impl Nodes {
     }
 }
 
-/// Leaves the whole archive durable, and gives the nodes' size.
-fn write_gently(archive: &Archive, nodes: &[Arc<Node>], stored: impl Fn(&Arc<Node>)) -> io::Result<usize> {
-    let bytes: usize = nodes.iter().map(|node| node.bytes().len()).sum();
-    let pieces = bytes.div_ceil(PIECE_BYTES).max(1);
-    let (start, spacing) = (Instant::now(), PIECE_SPACING.min(LONGEST_WRITE / pieces as u32));
+fn size_of_all(nodes: &[Arc<Node>]) -> usize {
+    nodes.iter().map(|node| node.bytes().len()).sum()
+}
+
+/// Leaves the archive durable. The nodes are part of a job of `whole` bytes, which sets the pace.
+fn write_gently(
+    archive: &Archive,
+    nodes: &[Arc<Node>],
+    whole: usize,
+    stored: impl Fn(&Arc<Node>),
+) -> io::Result<()> {
+    let [pieces, in_all] = [size_of_all(nodes), whole].map(|bytes| bytes.div_ceil(PIECE_BYTES).max(1));
+    let (start, spacing) = (Instant::now(), PIECE_SPACING.min(LONGEST_WRITE / in_all as u32));
     for (nth, piece) in (0..).zip(nodes.chunks(nodes.len().div_ceil(pieces).max(1))) {
         thread::sleep((spacing * nth).saturating_sub(start.elapsed()));
         archive.append(piece)?;
         archive.sync()?;
         piece.iter().for_each(&stored);
     }
-    archive.sync().map(|()| bytes)
+    archive.sync()
 }
