@@ -7,23 +7,65 @@ import sys
 from collections import Counter, defaultdict
 from pathlib import Path
 
-from history import UPDATES, Index, content_of, file_of, is_fresh, is_saved, load, sightings
+from history import DELETED, UPDATES, Index, content_of, file_of, is_fresh, is_saved, load, sightings
 
 STAMP_ERROR_S = 3  # By which a leader's stamp may be off, as docs/guarantees.md allows.
+SWEEP_S = 30  # For a ring to drop what has expired. No document names a time, but it may be without a quorum for this long.
 
 
 def saved_versions_survive(index):
-    """Every audit finds every version that was reported saved."""
-    audits = defaultdict(set)
+    """Every audit of a project finds every version that was reported saved. One that is gone is for another rule."""
+    audits = defaultdict(lambda: defaultdict(dict))
     for line in index.lines:
         if line["phase"] == "audit":
-            found = audits[line["source"]]
-            if line["op"] == "read_version" and line["outcome"] in ("ok", "absent"):
-                found.add((file_of(line), line["version"], content_of(line)))
+            found = audits[line["by"] == "lab"][line["source"]]
+            if line["op"] == "read_version" and line["outcome"] in ("ok", "absent", "gone"):
+                found[file_of(line), line["version"]] = "gone" if line["outcome"] == "gone" else content_of(line)
     for line in filter(is_saved, index.lines):
-        for name, found in audits.items() or [("an audit, since there was none", ())]:
-            if (file_of(line), line["version"], content_of(line)) not in found:
+        for name, found in audits[line["by"] == "lab"].items() or [("an audit, since there was none", {})]:
+            if found.get((file_of(line), line["version"])) not in (content_of(line), "gone"):
                 yield f"not found by {name}", line
+
+
+def only_retention_removes(index):
+    """A version is gone, from a read or a log, only once it was replaced, and then erased or over a limit."""
+    for line in index.lines:
+        logged = {number for number, _ in line.get("logged", [])}
+        missing = set(range(1, max(logged, default=0))) - logged
+        for version in [line["version"]] if line["outcome"] == "gone" else sorted(missing, reverse=True):
+            if not may_be_gone(index, file_of(line), version, line["end_us"] + index.slack_us):
+                yield f"version {version} had to be kept", line
+                break
+
+
+def may_be_gone(index, name, version, time):
+    file = index.files[name]
+
+    def allows(order):
+        if order["op"] == "erase":
+            return (order["path"], order["asked"]) == (name[1], version) and file.earliest(version + 1) <= time
+        if order.get("keep_versions") is not None:
+            return file.earliest(version + order["keep_versions"] + 1) <= time
+        return file.earliest(version + 1) + (order["keep_s"] - STAMP_ERROR_S) * 1e6 <= time
+
+    orders = (order for order in index.orders if order["project"] == name[0] and order["outcome"] != "refused")
+    return any(allows(order) for order in orders if order["start_us"] <= time)
+
+
+def retention_removes(index):
+    """An audit is served nothing that was erased, or has long been over a limit."""
+    served = (line for line in index.lines if line["phase"] == "audit" and line["op"] == "read_version")
+    for line in (line for line in served if line["outcome"] == "ok" and line["by"] != "lab"):
+        file, version, time = file_of(line), line["version"], line["start_us"] - SWEEP_S * 1e6
+        for order in (order for order in index.orders if order["project"] == file[0] and order["outcome"] == "ok"):
+            if order["op"] == "erase":
+                due = (order["path"], order["asked"]) == (file[1], version) and order["end_us"] < line["start_us"]
+            elif order.get("keep_versions") is not None:
+                due = order["end_us"] < time and index.known_before(file, time) > version + order["keep_versions"]
+            else:
+                due = order["end_us"] < time and index.known_before(file, time - order["keep_s"] * 9 / 8 * 1e6) > version
+            if due:
+                yield f"still served after {order}", line
 
 
 def one_order_of_versions(index):
@@ -39,15 +81,14 @@ def one_order_of_versions(index):
             if line["version"] < known + is_saved(line):
                 yield f"version {known} was known before it began", line
         numbers = [number for number, _ in line.get("logged", [])]
-        if line["outcome"] == "ok" and numbers != list(range(len(numbers), 0, -1)):
-            yield "the log does not count down to 1", line
+        if numbers != sorted(set(numbers), reverse=True):
+            yield "the log does not count down", line
 
 
 def nothing_is_forged(index):
     """Every version that was shown was sent by somebody, before it was shown, with those bytes."""
+    yield from ((line["wrong"], line) for line in index.all if line.get("wrong"))
     for line in index.lines:
-        if line.get("wrong"):
-            yield line["wrong"], line
         if line.get("sent", line.get("hash")) != line.get("hash"):
             yield "the range is not what was saved", line
         if line.get("asked") and sightings(line) and line["version"] != line["asked"]:
@@ -89,11 +130,24 @@ def updates_apply_at_most_once(index):
         condition = line.get("if_version")
         if condition is not None and is_saved(line) and line["version"] != condition + 1:
             yield "applied against its condition", line
-        if line["outcome"] == "conflict" and condition in (None, line["version"]):
+        if "if_content" in line:
+            yield from ((reason, line) for reason in misjudged(index, line))
+        elif line["outcome"] == "conflict" and condition in (None, line["version"]):
             yield "a conflict, though no condition failed", line
         requests = [request for _, request in line.get("logged", [])]
         if len(set(requests)) < len(requests):
             yield "one request made two versions", line
+
+
+def misjudged(index, line):
+    """S3's conditions name a content, or none. `after` is the version in which the writer saw that."""
+    file = index.files[file_of(line)]
+    if is_saved(line):
+        before = [DELETED] if line["version"] == 1 else map(content_of, file.claims.get(line["version"] - 1, []))
+        if any(content != (tuple(line["if_content"]) if line["if_content"] else DELETED) for content in before):
+            yield "applied against its condition"
+    if line["outcome"] == "conflict" and file.earliest(line["after"] + 1) > line["end_us"] + index.slack_us:
+        yield "a conflict, though nobody else had written"
 
 
 def older_than(index, lines, owed):
@@ -119,7 +173,7 @@ def shown_by(index, line):
 
 
 def reads_never_go_backward(index):
-    """A user's read reflects all that they had seen or written in the project, and all that came before that."""
+    """A user's read reflects all that they had seen or written in the ring, and all that came before that."""
     return older_than(index, index.lines, index.owed_to_user)
 
 
@@ -138,21 +192,55 @@ def plain_reads_keep_their_bound(index):
     return older_than(index, (line for line in index.lines if line["max_stale_s"] is not None), owed)
 
 
+def folders_come_back(index):
+    """What one tool has copied in, every other copies out unchanged, and so does every audit."""
+    uploads = {file_of(line): line for line in index.folders if line["op"] == "upload" and line["outcome"] == "ok"}
+    downloads = [line for line in index.folders if line["op"] == "download" and line["outcome"] == "ok"]
+    for line in downloads:
+        if line["hash"] != uploads.get(file_of(line), {}).get("hash"):
+            yield "not what was copied in", line
+    audited = {file_of(line) for line in downloads if line["phase"] == "audit"}
+    yield from (("not found by an audit", line) for folder, line in uploads.items() if folder not in audited)
+
+
+def rights_hold(index):
+    """Nothing is saved by one whose right was taken away, and nobody who has it is refused."""
+    for line in (line for line in index.lines if line["op"] in UPDATES):
+        if line.get("without_right") and line["outcome"] == "ok":
+            yield "saved without the right", line
+        if line.get("denied") and not line.get("without_right"):
+            yield "denied, with the right", line
+
+
+def orders_are_carried_out(index):
+    """Each order of an operator or an owner succeeds in the end, if it is run again as the documents say."""
+    last = {order["what"]: order for order in sorted(index.orders, key=lambda order: order["start_us"]) if "what" in order}
+    return (("never succeeded", order) for order in last.values() if order["outcome"] != "ok")
+
+
 def updates_get_answers(index, excused):
-    """Every update ends as saved, a conflict or absent, unless its site could not reach a quorum."""
+    """Every update ends as saved, a conflict or absent, unless its site or its ring was without a quorum."""
+    outages = [order for order in index.orders if "no_quorum_since_us" in order]
     for line in index.lines:
         if line["op"] in UPDATES and line["outcome"] in ("unknown", "refused") and line["site"] not in excused:
-            yield "no definite answer", line
+            during = (it for it in outages if it["no_quorum_since_us"] < line["end_us"] and line["start_us"] < it["end_us"])
+            if not (line.get("impatient") or line.get("without_right") or line.get("f") == 1 and any(during)):
+                yield "no definite answer", line
 
 
 RULES = [
     saved_versions_survive,
+    only_retention_removes,
+    retention_removes,
     one_order_of_versions,
     nothing_is_forged,
     updates_apply_at_most_once,
     reads_never_go_backward,
     fresh_reads_miss_nothing,
     plain_reads_keep_their_bound,
+    folders_come_back,
+    rights_hold,
+    orders_are_carried_out,
 ]
 
 
@@ -169,9 +257,10 @@ def summary(lines):
     updates = Counter(line["outcome"] for line in lines if line["op"] in UPDATES)
     reads = Counter(line["outcome"] for line in lines if line["op"] not in UPDATES and line["phase"] != "audit")
     audits = len({line["source"] for line in lines if line["phase"] == "audit"})
-    waits = [line["end_us"] - line["start_us"] for line in lines if is_saved(line) and line["phase"] == "run"]
+    saves = (line for line in lines if is_saved(line) and line["phase"] == "run" and not line.get("impatient"))
+    waits = [line["end_us"] - line["start_us"] for line in saves]
     longest = max(waits, default=0) / 1e6
-    return f"updates {dict(updates)}, reads {dict(reads)}, {audits} audits, longest save {longest:.1f} s"
+    return f"updates {dict(updates)}, others {dict(reads)}, {audits} audits, longest save {longest:.1f} s"
 
 
 def main():
@@ -188,6 +277,8 @@ def main():
         print(f"BROKEN {len(found)} times: {rule.replace('_', ' ')}")
         for reason, line in found[:3]:
             print(f"  {reason}: {json.dumps(line)[:600]}")
+    for client in sorted({line["by"] for line in lines}):
+        print(f"  by {client}: {summary([line for line in lines if line['by'] == client])}")
     print(f"{'BROKEN' if breaches else 'kept'}: {summary(lines)}")
     sys.exit(bool(breaches))
 

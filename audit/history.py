@@ -3,24 +3,30 @@
 import gzip
 import json
 import math
-from bisect import bisect_left
+from bisect import bisect_left, bisect_right
 from collections import defaultdict
 from itertools import accumulate
 
 UPDATES = {"save", "create", "save_if", "delete"}
 DELETED = "deleted"
+ORDERS = {"order", "limits", "erase"}  # Of operators and owners.
+FOLDERS = {"upload", "download"}
 
 
 def load(folders):
-    """Adds to each line the history that it is from, and the lab's bound on staleness."""
+    """Puts all lines on the Unix clock, and adds the audit that each is from and the lab's bound on staleness."""
     lines = []
     for folder in folders:
-        setup = folder / "setup.json"
-        max_stale_s = json.loads(setup.read_text())["workload"]["max_stale_s"] if setup.exists() else None
+        is_lab = (folder / "run.json").exists()
+        run = json.loads((folder / "run.json").read_text()) if is_lab else {"workload": {}, "start_unix_us": 0}
         for path in sorted([*folder.glob("history*.jsonl"), *folder.glob("history*.jsonl.gz")]):
             with (gzip.open if path.suffix == ".gz" else open)(path, "rt") as file:
-                common = {"max_stale_s": max_stale_s, "source": path.name.split(".")[0]}
-                lines += ({**common, **json.loads(text)} for text in file)
+                source = f"{'the lab' if is_lab else folder.name}, {path.name.split('.')[0]}"
+                common = {"max_stale_s": run["workload"].get("max_stale_s"), "source": source, "by": "lab"}
+                for line in ({**common, **json.loads(text)} for text in file):
+                    line["start_us"] += run["start_unix_us"]
+                    line["end_us"] += run["start_unix_us"]
+                    lines.append(line)
     return lines
 
 
@@ -45,7 +51,7 @@ def content_of(line):
 
 def sightings(line):
     """The versions that an answer shows to exist, as pairs of file and number."""
-    if line["outcome"] not in ("ok", "absent", "conflict"):
+    if line["outcome"] not in ("ok", "absent", "conflict", "gone"):
         return []
     if line["op"] == "list":
         return [((line["project"], path), version) for path, version in line["listed"]]
@@ -80,10 +86,25 @@ class File:
             or any(lines[0]["op"] == "delete" for number, lines in self.saved.items() if number >= version)
         )
 
+    def earliest(self, version):
+        """Before this time, the version cannot have existed."""
+        saved = [(number, lines[0]["start_us"]) for number, lines in self.saved.items()]
+        starts = sorted([start for _, start in saved] + [line["start_us"] for line in self.unknown])
+        if version > len(starts):
+            return math.inf
+        return max([starts[version - 1], *(start for number, start in saved if number <= version)])
+
 
 class Index:
     def __init__(self, lines, slack_us=0):
-        self.lines, self.slack_us = lines, slack_us
+        self.slack_us, self.all = slack_us, lines
+        self.orders = [line for line in lines if line["op"] in ORDERS]
+        self.folders = [line for line in lines if line["op"] in FOLDERS]
+        self.lines = lines = [line for line in lines if line["op"] not in ORDERS | FOLDERS]
+        self.cuts = defaultdict(list)  # By project, where it was split, and when that was first ordered.
+        for order in self.orders:
+            for project, path in order.get("cuts", []):
+                self.cuts[project] = sorted([*self.cuts[project], (path, order["start_us"])])
         self.files, self.paths = defaultdict(File), defaultdict(list)
         own, horizons = defaultdict(list), defaultdict(list)
         for line in lines:
@@ -92,7 +113,9 @@ class Index:
             for file, version in sightings(line):
                 self.files[file].seen.append((line["end_us"], version))
                 own[line["user"], file].append((line["end_us"], version))
-            horizons[line["user"], line["project"]].append((line["end_us"], self._horizon(line)))
+            for file, time in self._horizons(line):
+                for part in self._parts_beside(file, line["end_us"]):
+                    horizons[line["user"], file[0], part].append((line["end_us"], time))
         for (project, path), file in sorted(self.files.items()):
             file.known = Rising(file.seen)
             self.paths[project].append(path)
@@ -107,22 +130,39 @@ class Index:
             file.saved[line["version"]].append(line)
         if update and line["outcome"] == "unknown":
             file.unknown.append(line)
+        file.unknown += [line] * line.get("repeats", 0)
         if line["outcome"] in ("ok", "absent") and line.get("version") and content_of(line):
             file.claims[line["version"]].append(line)
 
-    def _horizon(self, line):
-        """The answer came from a state of its project that holds everything saved before this time."""
-        answered = line["outcome"] in ("ok", "absent", "conflict")
-        times = [line["start_us"]] if answered and (line["op"] in UPDATES or is_fresh(line)) else []
+    def _horizons(self, line):
+        """Pairs of a file and a time: the answer came from a state of its ring that holds all saved before then."""
+        answered = line["outcome"] in ("ok", "absent", "gone") or sightings(line)
+        if answered and (line["op"] in UPDATES or is_fresh(line)):
+            yield file_of(line), line["start_us"]
+            yield from ((file, line["start_us"]) for file, _ in sightings(line))
         for file, version in sightings(line):
-            times += (writer["start_us"] for writer in self.files[file].saved.get(version, []))
-        return max(times, default=-math.inf)
+            yield from ((file, writer["start_us"]) for writer in self.files[file].saved.get(version, []))
+
+    def _part(self, file):
+        """The parts of a project lie between its cuts, and are numbered from 0."""
+        return bisect_right(self.cuts[file[0]], (file[1], math.inf))
+
+    def _parts_beside(self, file, time):
+        """Those that still shared a ring with the file at that time."""
+        cuts, low = self.cuts[file[0]], self._part(file)
+        high = low
+        while low > 0 and cuts[low - 1][1] > time + self.slack_us:
+            low -= 1
+        while high < len(cuts) and cuts[high][1] > time + self.slack_us:
+            high += 1
+        return range(low, high + 1)
 
     def known_before(self, file, time):
         return self.files[file].known.before(time - self.slack_us)
 
     def owed_to_user(self, line, file):
-        """The oldest version of a file that is no step back for this user, from all they saw in its project."""
+        """The oldest version of a file that is no step back for this user, from all they saw in its ring."""
         own = self.own.get((line["user"], file))
-        horizon = self.horizons[line["user"], line["project"]].before(line["start_us"])
+        horizons = self.horizons.get((line["user"], file[0], self._part(file)))
+        horizon = horizons.before(line["start_us"]) if horizons else -math.inf
         return max(own.before(line["start_us"]) if own else 0, self.known_before(file, horizon))

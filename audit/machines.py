@@ -20,9 +20,11 @@ import time
 from contextlib import ExitStack
 from pathlib import Path
 
+import storm
 from run import HERE, LYING_CACHES, SITES, WORKLOADS, primary
 
 DESKS = {"boston": "boston,hamburg,lisbon", "tokyo": "tokyo,singapore"}  # Machines of users, which keep their power.
+STORM_DESKS, SPARES = ["miami", "lisbon", "tokyo"], ["boston", "seattle", "hamburg", "bergen"]
 LEAD_S, DURATION_S = 20, 45
 EXT4_IOC_SHUTDOWN, WITHOUT_FLUSH = 0x8004587D, struct.pack("I", 2)
 IN_PRIVATE = "KEEL_AUDIT_OWN_MOUNTS"
@@ -103,6 +105,10 @@ class World:
         self.switch = f"keel-audit-{os.getpid()}"
         self.add_namespace(self.switch)
         shell(f"ip -n {self.switch} link add switch up type bridge")
+        self.populate(faults)
+
+    def populate(self, faults):
+        folder = self.folder
         self.servers = {site: self.add(site, site, ["primary", "secondary"]) for site in SITES}
         self.desks = [self.add(f"{site}-desk", site, ["users"]) for site in DESKS]
         hosts = (f"{it.folder(role).name} {it.address} {it.site} {role}\n" for it in self.machines for role in it.roles)
@@ -115,8 +121,8 @@ class World:
         shell(f"ip netns add {name}")
         self.cleanup.callback(shell, f"ip netns delete {name}")
 
-    def add(self, *details):
-        self.machines.append(Machine(self, *details))
+    def add(self, *details, kind=Machine):
+        self.machines.append(kind(self, *details))
         return self.machines[-1]
 
     def reach(self, second):
@@ -144,6 +150,33 @@ class World:
 
     def desks_succeed(self):
         return not any([process.wait() for desk in self.desks for process in desk.processes])
+
+
+class StormMachine(Machine):
+    def start(self):
+        self.spawn(HERE / "storm.py", "play", *self.world.arguments, "--me", self.name, "--data", self.disk)
+
+
+class StormWorld(World):
+    def populate(self, arguments):
+        roles = {site: ["primary", "secondary", *["spare"] * (site in SPARES)] for site in SITES}
+        self.servers = {site: self.add(site, site, roles[site], kind=StormMachine) for site in SITES}
+        self.desks = [self.add(f"{site}-desk", site, ["users"], kind=StormMachine) for site in STORM_DESKS]
+        hosts = (f"{it.name} {it.address} {it.site} {role}\n" for it in self.machines for role in it.roles)
+        (self.folder / "hosts").write_text("".join(hosts))
+        self.start = int(time.time()) + LEAD_S
+        self.arguments = [*arguments, "--hosts", self.folder / "hosts", "--start-at", self.start, "--out", self.folder]
+
+    def suffer(self, fault):
+        self.reach(fault["at_s"])
+        if fault["do"] == "partition":
+            self.partition(fault["sites"], not fault["one_way"])
+            self.reach(fault["at_s"] + fault["for_s"])
+            return self.heal()
+        self.cut_power(fault["sites"])
+        if fault["do"] == "power":
+            self.reach(fault["at_s"] + fault["for_s"])
+            self.restore_power(fault["sites"])
 
 
 def power_all(world):
@@ -222,9 +255,26 @@ def passes(name, folder):
     return not any([subprocess.run(check).returncode for check in checks]) and finished
 
 
+def weathers_the_storm(folder, load, seed):
+    with ExitStack() as cleanup:
+        world = StormWorld(folder, cleanup, ["--wan", "builtin", "--load", load, "--seed", seed])
+        for machine in world.machines:
+            machine.start()
+        for fault in storm.faults(seed):
+            world.suffer(fault)
+        finished = world.desks_succeed()
+    print(f"storm{'' if finished else ': a machine of users FAILED'}", flush=True)
+    labs = list(folder.glob("*.users"))
+    checks = [["keel-lab", "check", *labs], [HERE / "check.py", *labs, *folder.glob("*.commands"), "--answers"]]
+    return not any([subprocess.run(check).returncode for check in checks]) and finished
+
+
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("names", nargs="*", default=list(RUNS), help=", ".join(RUNS))
+    parser.add_argument("names", nargs="*", default=[*RUNS, "storm"], help=", ".join([*RUNS, "storm"]))
+    parser.add_argument("--load", type=float, default=0.25, help="multiplies the lab's, in the storm")
+    parser.add_argument("--seed", type=int, default=1, help="of the storm")
+    parser.add_argument("--keep", action="store_true", help="the histories of runs that passed too")
     parser.add_argument("--bin", type=Path, default=HERE.parent / "target" / "release", help="has keel and keel-lab")
     args = parser.parse_args()
     if not os.environ.get(IN_PRIVATE):
@@ -234,11 +284,12 @@ def main():
     failed = False
     for name in args.names:
         folder = Path(tempfile.mkdtemp(prefix=f"keel-audit-{name}-"))
-        if passes(name, folder):
+        passed = weathers_the_storm(folder, args.load, args.seed) if name == "storm" else passes(name, folder)
+        failed |= not passed
+        if passed and not args.keep:
             shutil.rmtree(folder)
         else:
-            failed = True
-            print(f"{name} FAILED; its histories and logs are in {folder}", flush=True)
+            print(f"{name} {'passed' if passed else 'FAILED'}; its histories and logs are in {folder}", flush=True)
     sys.exit(failed)
 
 

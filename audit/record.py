@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Drives the real `keel` command as several users, and records what was sent and what came back.
 
-$KEEL_HOME must be the profile of an enrolled user. It creates two projects, of f = 1 and f = 2, and shares
+$KEEL_HOME must be the profile of an enrolled user. It creates projects of f = 1 and f = 2, and shares
 them with new users. Each of those has a profile of their own, and runs two commands at a time from it.
 The lines are those of the lab's history, with SHA-256 for the hash and the Unix clock for the times.
 """
@@ -19,11 +19,14 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-PROJECTS = {"audit-f1": 1, "audit-f2": 2}
+from history import UPDATES
+
+PROJECTS = {"audit-f1": 1, "audit-f2": 2}  # With their f.
 PATHS = [f"file-{number}" for number in range(5)]  # So few that users collide.
 SIZES = [0, 40, 900, 900, 4096, 4096, 20_000, 65_536, 65_537, 300_000, 2_500_000]
 MAX_STALE_S = [2, 3600]
-NOT_FOUND, CONFLICT, UNAVAILABLE, UNVERIFIED = 3, 4, 5, 7
+ACTS = ["save"] * 3 + ["race"] * 3 + ["read"] * 3 + ["delete", "fresh", "fresh", "old", "list", "log"]
+NOT_FOUND, CONFLICT, UNAVAILABLE, DENIED, UNVERIFIED = 3, 4, 5, 6, 7
 
 
 def now_us():
@@ -50,11 +53,11 @@ class History:
             self.file.write(json.dumps({"phase": self.phase, **line}) + "\n")
 
 
-def keel(profile, *words, content=b""):
+def keel(profile, *words, content=b"", timeout_s=300):
     """Gives the exit code, the output and the error's text."""
     environment = {**os.environ, "KEEL_HOME": str(profile)}
     command = ["keel", "--json", *map(str, words)]
-    done = subprocess.run(command, input=content, capture_output=True, env=environment, timeout=300)
+    done = subprocess.run(command, input=content, capture_output=True, env=environment, timeout=timeout_s)
     return done.returncode, done.stdout, done.stderr.decode(errors="replace")
 
 
@@ -69,18 +72,23 @@ def insist(profile, *words):
 class User:
     """One profile. Each method runs one command, and adds its line to the history."""
 
-    def __init__(self, folder, name, site, history):
+    def __init__(self, folder, name, site, history, projects=PROJECTS):
         self.profile, self.name, self.site, self.history = folder / "profiles" / name, name, site, history
+        self.projects, self.key, self.unsettled = projects, None, []
 
     def join(self, owner):
         self.profile.parent.mkdir(exist_ok=True)
         insist(self.profile, "login", owner / "founding.keel", "--site", self.site)
-        key = json.loads(insist(self.profile, "whoami"))["key"]
-        for project in PROJECTS:
-            insist(owner, "share", project, key, "--right", "write")
+        self.key = json.loads(insist(self.profile, "whoami"))["key"]
+        with ThreadPoolExecutor() as pool:
+            list(pool.map(lambda project: insist(owner, "share", project, self.key, "--right", "write"), self.projects))
+
+    def begin(self, op, file, by="keel"):
+        where = {"project": file[0], "path": file[1], "f": self.projects[file[0]]}
+        return {"op": op, "by": by, "user": self.name, "site": self.site, **where}
 
     def run(self, op, file, words, stale=None, content=b""):
-        line = {"op": op, "user": self.name, "site": self.site, "project": file[0], "path": file[1]}
+        line = self.begin(op, file)
         if stale is not None:
             line["max_stale_s"], words = stale, ["--max-stale", stale, *words]
         line["start_us"] = now_us()
@@ -88,11 +96,13 @@ class User:
         line.update(end_us=now_us(), fresh=stale is None, exit=code)
         if code:
             line["error"] = error.strip()
-        if code not in (0, NOT_FOUND, CONFLICT, UNAVAILABLE, UNVERIFIED):
+        if code == DENIED and op in UPDATES:
+            line["denied"] = True
+        elif code not in (0, NOT_FOUND, CONFLICT, UNAVAILABLE, UNVERIFIED):
             line["wrong"] = f"the command ended with {code}"
         return line, output
 
-    def update(self, file, content, if_version=None):
+    def update(self, file, content, if_version=None, **more):
         """With no content, a delete."""
         guard = [] if if_version is None else ["--if-version", if_version]
         if content is None:
@@ -100,15 +110,54 @@ class User:
         else:
             line, output = self.run("save_if" if guard else "save", file, ["cp", *guard, "-", url(file)], None, content)
             line.update(size=len(content), hash=digest(content))
-        line["if_version"] = if_version
+        line.update(if_version=if_version, **more)
         if line["exit"] == 0:
             line.update(outcome="ok", version=json.loads(output)["version"])
         elif line["exit"] == CONFLICT:
             line.update(outcome="conflict", version=number_after("latest version is", line["error"]))
+        elif line["exit"] == DENIED:
+            line["outcome"] = "refused"
         else:
             line["outcome"] = "absent" if line["exit"] == NOT_FOUND and content is None else "unknown"
         self.history.add(line)
         return line
+
+    def save_impatiently(self, file, content, timeout_s):
+        """Gives up before the answer can come. The line waits for `settle`."""
+        line, output = self.run("save", file, ["--timeout", timeout_s, "cp", "-", url(file)], None, content)
+        line.update(size=len(content), hash=digest(content), outcome="unknown", impatient=True)
+        if line["exit"] == 0:
+            line.update(outcome="ok", version=json.loads(output)["version"])
+        else:
+            line["request"] = json.loads(line["error"].splitlines()[-1])["request"]
+        if not self.settle(line):
+            self.unsettled.append(line)
+
+    def settle(self, line, last=False):
+        """Takes the word of `keel outcome` for an update's answer."""
+        if line["outcome"] == "unknown" and line["request"]:
+            code, output, _ = keel(self.profile, "outcome", url((line["project"], line["path"])), line["request"])
+            if code == 0:
+                line.update(outcome="ok", version=json.loads(output)["version"], end_us=now_us(), settled=True)
+            elif code == NOT_FOUND:
+                line.update(outcome="refused", end_us=now_us(), settled=True)
+            elif not last:
+                return False
+        self.history.add(line)
+        return True
+
+    def restore(self, file, old):
+        """`old` is the line of a read."""
+        line, output = self.run("save", file, ["restore", "--version", old["version"], url(file)])
+        line.update(size=old["size"], hash=old["hash"], restored=old["version"], outcome="unknown")
+        if line["exit"] == 0:
+            line.update(outcome="ok", version=json.loads(output)["version"])
+        if line["exit"] not in (NOT_FOUND, CONFLICT):  # Those saved nothing, and a version of theirs would be a forgery.
+            self.history.add(line)
+
+    def erase(self, file, version):
+        line, _ = self.run("erase", file, ["rm", "--erase-version", version, url(file)])
+        self.history.add({**line, "asked": version, "outcome": "unknown" if line["exit"] else "ok"})
 
     def read(self, file, stale=None, asked=None):
         op = "read_version" if asked else "fresh_read" if stale is None else "read"
@@ -123,7 +172,7 @@ class User:
             elif landing.exists():
                 line["wrong"] = "a read that failed left a file"
             elif line["exit"] == NOT_FOUND:
-                line.update(outcome="absent", version=number_after("deleted by version", line["error"]) or 0)
+                line.update(not_found(line["error"]))
         self.history.add(line)
         return line
 
@@ -134,7 +183,7 @@ class User:
         if line["exit"] == 0:
             line.update(outcome="ok", version=version, hash=digest(output), sent=digest(content[first : last + 1]))
         elif line["exit"] == NOT_FOUND:
-            line.update(outcome="absent", version=0)
+            line.update(not_found(line["error"]))
         self.history.add(line)
 
     def list(self, project, stale):
@@ -152,15 +201,21 @@ class User:
         return line
 
 
+def not_found(error):
+    if "expired or been erased" in error:
+        return {"outcome": "gone", "version": number_after("version", error)}
+    return {"outcome": "absent", "version": number_after("deleted by version", error) or 0}
+
+
 def url(file):
     return "keel://{}/{}".format(*file)
 
 
-def work(user, dice, until):
+def work(user, dice, until, acts=ACTS):
     while time.monotonic() < until:
-        file = dice.choice(list(PROJECTS)), dice.choice(PATHS)
+        file = dice.choice(list(user.projects)), dice.choice(PATHS)
         content, stale = dice.randbytes(dice.choice(SIZES)), dice.choice(MAX_STALE_S)
-        act = dice.choice(["save"] * 3 + ["race"] * 3 + ["read"] * 3 + ["delete", "fresh", "fresh", "old", "list", "log"])
+        act = dice.choice(acts)
         if act == "save":
             saved = user.update(file, content)
             user.read(file, stale)
@@ -173,6 +228,12 @@ def work(user, dice, until):
             user.update(file, None)
         elif act == "old":
             user.read(file, stale, dice.randint(1, user.read(file, stale).get("version") or 1))
+        elif act == "impatient":
+            user.save_impatiently(file, dice.randbytes(900), round(dice.uniform(0.2, 0.6), 2))
+        elif act == "restore":
+            old = user.read(file, stale, max(1, (user.read(file, stale).get("version") or 1) - dice.randint(1, 4)))
+            if old["outcome"] == "ok":
+                user.restore(file, old)
         elif act == "list":
             user.list(file[0], dice.choice([None, stale]))
         elif act == "log":
@@ -203,20 +264,20 @@ def record(args, owner):
         list(pool.map(lambda hand: work(*hand, until), hands))
 
 
-def read_back(args, owner):
+def read_back(out, site, owner, projects=PROJECTS):
     """A user who has seen nothing reads every version that there is. As in the lab, each read has three tries."""
-    history = History(args.out, "audit")
-    auditor = User(args.out, f"{args.out.name}-auditor-{now_us()}", args.sites[0], history)
+    auditor = User(out, f"{out.name}-auditor-{now_us()}", site, History(out, "audit"), projects)
     auditor.join(owner)
-
-    def persist(attempt):
-        return next((line for line in (attempt() for _ in range(3)) if line["outcome"] != "failed"), {})
-
-    files = [(project, path) for project in PROJECTS for path in PATHS]
-    with ThreadPoolExecutor(10) as pool:
+    files = [(project, path) for project in projects for path in PATHS]
+    with ThreadPoolExecutor(20) as pool:
         latest = pool.map(lambda file: persist(lambda: auditor.log(file)).get("version", 0), files)
         versions = [(file, number + 1) for file, count in zip(files, latest) for number in range(count)]
         list(pool.map(lambda it: persist(lambda: auditor.read(it[0], MAX_STALE_S[-1], it[1])), versions))
+    return auditor
+
+
+def persist(attempt):
+    return next((line for line in (attempt() for _ in range(3)) if line["outcome"] != "failed"), {})
 
 
 def main():
@@ -233,7 +294,7 @@ def main():
     if args.seconds:
         record(args, owner)
     if not args.no_read_back:
-        read_back(args, owner)
+        read_back(args.out, args.sites[0], owner)
 
 
 if __name__ == "__main__":

@@ -8,7 +8,7 @@ from check import judge
 def line(second, user, op, outcome, version=None, content=None, **more):
     bytes_ = {"hash": content, "size": 1} if content else {}
     return {
-        **{"phase": "run", "source": "run", "project": "p", "path": "a", "site": "oslo", "max_stale_s": 20},
+        **{"phase": "run", "source": "run", "by": "keel", "project": "p", "path": "a", "site": "oslo", "max_stale_s": 20},
         **{"user": user, "op": op, "outcome": outcome, "version": version, **bytes_},
         **{"start_us": second * 10**6, "end_us": second * 10**6 + 1000, **more},
     }
@@ -38,7 +38,27 @@ def true_history():
         "audit 2": audit("ok", 2, "two"),
         "audit 4": audit("absent", 4),
         "audit b": audit("ok", 1, "bee", path="b"),
+        **kept_history(),
     }
+
+
+def kept_history():
+    """Of a project that keeps one old version, and is used through S3 and with folders."""
+    history = {
+        "limit": line(1, "own", "limits", "ok", keep_versions=1, what="project set"),
+        "k1": line(2, "gil", "save_if", "ok", 1, "k1", if_content=None, after=0),
+        "k2": line(3, "gil", "save_if", "ok", 2, "k2", if_content=["k1", 1], after=1),
+        "k loser": line(4, "hal", "save_if", "conflict", None, "no", if_content=["k1", 1], after=1),
+        "k3": line(5, "gil", "save", "ok", 3, "k3"),
+        "gone": line(6, "gil", "read_version", "gone", 1, asked=1),
+        "stranger": line(7, "ivy", "save", "refused", None, "no", denied=True, without_right=True),
+        "upload": line(8, "gil", "upload", "ok", None, "tree", path="folder"),
+        "download": line(99, "gil", "download", "ok", None, "tree", path="folder", phase="audit"),
+        "audit k1": audit("gone", 1),
+        "audit k2": audit("ok", 2, "k2"),
+        "audit k3": audit("ok", 3, "k3"),
+    }
+    return {name: {**it, "project": "kept"} for name, it in history.items()}
 
 
 ONE = {"outcome": "ok", "version": 1, "hash": "one", "size": 1}
@@ -51,7 +71,24 @@ DOCTORED = [
     ("one_order_of_versions", "lagging", {"hash": "fork"}),
     ("one_order_of_versions", "loser", {"outcome": "ok"}),
     ("one_order_of_versions", "delete", {"version": 3}),
-    ("one_order_of_versions", "log", {"logged": [[4, "z"], [2, "x"], [1, "w"]]}),
+    ("one_order_of_versions", "log", {"logged": [[4, "z"], [2, "x"], [3, "y"], [1, "w"]]}),
+    ("only_retention_removes", "log", {"logged": [[4, "z"], [2, "x"], [1, "w"]]}),
+    ("only_retention_removes", "log", {"logged": [[4, "z"], [3, "y"], [2, "x"]]}),
+    ("only_retention_removes", "audit 2", {"outcome": "gone"}),
+    ("only_retention_removes", "audit k2", {"outcome": "gone"}),
+    ("only_retention_removes", "audit k3", {"outcome": "gone"}),
+    ("only_retention_removes", "gone", {"start_us": 4 * 10**6, "end_us": 4 * 10**6}),
+    ("only_retention_removes", "limit", {"keep_versions": None, "keep_s": 60}),
+    ("only_retention_removes", "limit", {"op": "erase", "asked": 2}),
+    ("retention_removes", "audit k1", {"outcome": "ok", "hash": "k1", "size": 1}),
+    ("updates_apply_at_most_once", "k2", {"if_content": ["other", 1]}),
+    ("updates_apply_at_most_once", "k2", {"if_content": None}),
+    ("updates_apply_at_most_once", "k loser", {"after": 2}),
+    ("folders_come_back", "download", {"hash": "other"}),
+    ("folders_come_back", "download", {"outcome": "failed"}),
+    ("rights_hold", "k3", {"without_right": True}),
+    ("rights_hold", "stranger", {"without_right": False}),
+    ("orders_are_carried_out", "limit", {"outcome": "unknown"}),
     ("nothing_is_forged", "fresh", {"hash": "forged"}),
     ("nothing_is_forged", "fresh", {"hash": "lost"}),
     ("nothing_is_forged", "unknown", {"outcome": "refused"}),
@@ -87,6 +124,13 @@ class Checker(unittest.TestCase):
                 history = true_history()
                 history[name].update(change)
                 self.assertIn(rule, judge(list(history.values())))
+
+    def test_only_an_earlier_split_between_two_files_parts_their_order(self):
+        for second, cut, kept in [(3, "b", True), (3, "c", False), (20, "b", False)]:
+            history = true_history()
+            history["after other file"].update(ONE)
+            split = line(second, "operator", "order", "ok", project=None, cuts=[["p", cut]])
+            self.assertEqual(judge([*history.values(), split]) == {}, kept)
 
     def test_a_history_needs_an_audit(self):
         lines = [line for line in true_history().values() if line["phase"] != "audit"]

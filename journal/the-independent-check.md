@@ -124,3 +124,19 @@ audit. Scripted scenarios get only the looser check.
 Since then the exemption in `kept` covers only versions that the project's limits could have dropped by that time, a new check
 holds every answer of *gone* to the same rule, and a fifth of the storms run under such limits. It is exact for limits by count. For
 limits by age it must allow 18 s for wrong clocks, so in a storm it seldom binds.
+
+## With the command line, S3, splits, moves and retention
+
+Another person who wrote none of Keel added the *storm* (`audit/machines.py storm`). Beside the lab's load it runs the `keel` command, boto3
+through gateways that are killed, `aws` and `rclone`, while an operator adds, splits, drains and replaces, versions expire, servers lie, the
+power is cut, sites are parted and one is lost. So far it has run only in namespaces.
+
+**It is not passed: reads can go backward through the S3 gateway** (639935a). The storm did not show that. It came of reading "any may be
+killed" beside "never go backward", and trying it with secondaries that replay old answers.
+
+- In a project that has split, a restarted `keel s3 --max-stale` served an older version than it had saved and served: 13 times
+  in 120 restarts, and never in 60 without the split. It keeps no floors on disk, and its one fresh read at the start reaches only one of the rings.
+- `keel cat --max-stale` gave an older version than the gateway of the same profile had saved. That needs no split.
+
+The storm ran twice, on a machine with a load average of up to 150. Neither run lost a version or gave a wrong answer. The first failed on two
+mistakes in the operator's script. The second, with those mended, **left 365 updates without an answer**, and why is not yet known.
