@@ -7,6 +7,7 @@ use anyhow::{Context, Result};
 
 use super::address::Address;
 use super::desk::Desk;
+use super::pipes;
 
 /// Write files to standard output. Every byte is verified before it is written.
 #[derive(clap::Args)]
@@ -42,7 +43,7 @@ pub async fn run(desk: &Desk, args: &Args) -> Result<()> {
 pub async fn write_out(desk: &Desk, address: &Address, version: Option<u64>, bytes: Bytes) -> Result<()> {
     let (file, _) = desk.find(address, version).await?;
     let written =
-        desk.user.download(&file.key, file.content, bytes.within(file.content.size), tokio::io::stdout());
+        desk.user.download(&file.key, file.content, bytes.within(file.content.size), pipes::output());
     written.await.with_context(|| address.to_string())
 }
 

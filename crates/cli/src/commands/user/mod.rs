@@ -12,6 +12,7 @@ mod log;
 mod ls;
 mod mv;
 mod outcome;
+mod pipes;
 mod progress;
 mod project;
 mod restore;

@@ -122,6 +122,7 @@ impl<'a> Trial<'a> {
     async fn save(&self, disk: f64) -> Result<()> {
         let (home, farthest) = (self.project.home, self.last_of_quorum());
         let path = plain::rate(self.plan, (home, farthest), (8, Flow::Up), PLAIN_TIME).await?;
+        self.log_in(home)?;
         let copied = copy::feed(self.keel(home, &["cp", "-", ADDRESS])?, self.megabytes).await?;
         self.print(
             "save",
@@ -136,6 +137,7 @@ impl<'a> Trial<'a> {
         let members = self.members_nearest(site);
         let source = members.into_iter().find(|seat| seat.site != site).context("the ring is at one site")?;
         let path = plain::rate(plan, (site, source), (8, Flow::Down), PLAIN_TIME).await?;
+        self.log_in(site)?;
         let copied = copy::check(self.keel(site, &["cat", ADDRESS])?, self.megabytes).await?;
         let streams = format!("eight streams from {}", source.name);
         self.print("cold read", &copied, &[(streams, path), ("disk".into(), disk)]);
@@ -143,7 +145,7 @@ impl<'a> Trial<'a> {
         let placement = plan.directory.placement(SiteId(site as u16));
         let cache = self.seat(*placement.ranked(self.project.ring).first().context("no cache is abroad")?);
         let path = plain::rate(plan, (site, cache), (1, Flow::Down), PLAIN_TIME / 3).await?;
-        let mut keel = self.keel(site, &["cat", ADDRESS])?;
+        let mut keel = self.keel(site, &["cat", "--max-stale", "5s", ADDRESS])?;
         keel.stdout(Stdio::null());
         self.print(
             "warm read",
@@ -167,11 +169,14 @@ impl<'a> Trial<'a> {
     }
 
     /// As a user who has seen nothing yet.
-    fn keel(&self, site: usize, words: &[&str]) -> Result<Command> {
+    fn log_in(&self, site: usize) -> Result<()> {
         fs::remove_dir_all(self.folder.profile()).ok();
-        let profile = owner_profile(self.plan, self.folder, site)?;
+        owner_profile(self.plan, self.folder, site).map(drop)
+    }
+
+    fn keel(&self, site: usize, words: &[&str]) -> Result<Command> {
         let words: Vec<_> = ["keel"].iter().chain(words).map(ToString::to_string).collect();
-        as_user(self.plan, profile.folder(), site, &words)
+        as_user(self.plan, &self.folder.profile(), site, &words)
     }
 
     fn members_nearest(&self, site: usize) -> Vec<&'static Seat> {

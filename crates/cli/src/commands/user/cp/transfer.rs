@@ -12,6 +12,7 @@ use serde_json::json;
 use super::landing::Landing;
 use crate::commands::user::address::Address;
 use crate::commands::user::desk::{Desk, MODIFIED, Stored};
+use crate::commands::user::pipes;
 use crate::commands::user::show::{self, Line, printable};
 
 pub struct Copy {
@@ -59,7 +60,7 @@ impl Source {
     async fn stage(&self, desk: &Desk, key: &Key) -> Result<Staged> {
         Ok(match self {
             Self::Local { path, .. } => desk.user.stage_file(key, path).await?,
-            Self::Standard => desk.user.stage(key, tokio::io::stdin()).await?,
+            Self::Standard => desk.user.stage(key, pipes::input()).await?,
             Self::Keel(file) => desk.user.stage_copy(&file.key, file.content, key).await?,
         })
     }

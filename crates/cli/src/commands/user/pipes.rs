@@ -1,0 +1,20 @@
+//! Standard input and output, for large files.
+
+use std::os::fd::AsFd;
+
+use tokio::io::{Stdin, Stdout};
+
+pub fn input() -> Stdin {
+    widened(tokio::io::stdin())
+}
+
+pub fn output() -> Stdout {
+    widened(tokio::io::stdout())
+}
+
+/// A pipe holds 64 KiB, so two threads would wake for every 64 KiB. Whatever is no pipe stays as it is.
+fn widened<T: AsFd>(stream: T) -> T {
+    #[cfg(target_os = "linux")]
+    rustix::pipe::fcntl_setpipe_size(&stream, 1 << 20).ok();
+    stream
+}
