@@ -17,9 +17,6 @@ const PROMPT: Duration = Duration::from_millis(1500);
 /// A chunk that takes less than this came from nearby. More at a time would only overflow the processor's caches.
 const NEAR: Duration = Duration::from_millis(25);
 
-/// What a chunk is supposed to take, until one has been timed.
-const FIRST_GUESS: Duration = Duration::from_millis(200);
-
 /// The least that a chunk counts for, so that a file of tiny chunks is not all asked for at once.
 const LIGHTEST: u64 = 128 * 1024;
 
@@ -33,12 +30,11 @@ pub struct Window<'a> {
     share: Option<Arc<()>>,
     width: u64,
     under_way: u64,
-    last_took: Duration,
 }
 
 impl Windows {
     pub fn open(&self) -> Window<'_> {
-        Window { among: self, share: None, width: FIRST, under_way: 0, last_took: FIRST_GUESS }
+        Window { among: self, share: None, width: FIRST, under_way: 0 }
     }
 
     fn widest(&self) -> u64 {
@@ -58,16 +54,9 @@ impl Window<'_> {
         self.under_way
     }
 
-    /// How long to leave after sending this much. It spreads a window over half the time that a chunk takes,
-    /// since the member nearby would take all of it in one burst, and small saves would queue behind that.
-    pub fn gap(&self, bytes: u64) -> Duration {
-        self.last_took.min(PROMPT).mul_f64(bytes as f64 / (2 * self.width) as f64)
-    }
-
     pub fn end(&mut self, bytes: u64, took: Duration) {
         let bytes = bytes.max(LIGHTEST);
         self.under_way -= bytes;
-        self.last_took = took;
         let width = if took >= PROMPT {
             self.width - bytes / 2
         } else if took < NEAR && self.width >= FIRST {

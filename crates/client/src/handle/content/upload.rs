@@ -113,19 +113,12 @@ impl User {
     ) -> Result<Content, Error> {
         let (mut builder, mut window) = (Builder::default(), self.client.0.windows.open());
         let (mut chunks, mut under_way) = (Vec::new(), FuturesUnordered::new());
-        let stock_at = |at, chunk| async move {
-            keel_net::sleep_until(at).await;
-            self.stock_chunk(key, chunk).await
-        };
-        let mut due = Instant::now();
         loop {
             builder.push(&buffer, &mut chunks);
             buffer.clear();
             for chunk in chunks.drain(..) {
-                let (bytes, at) = (chunk.bytes.len() as u64, due.max(Instant::now()));
-                window.begin(bytes);
-                due = at + window.gap(bytes);
-                under_way.push(stock_at(at, chunk));
+                window.begin(chunk.bytes.len() as u64);
+                under_way.push(self.stock_chunk(key, chunk));
             }
             // A source in memory is always ready, and hashing a window of it would hold up other tasks.
             tokio::task::yield_now().await;
@@ -140,7 +133,7 @@ impl User {
             }
         }
         let content = builder.finish(&mut chunks);
-        under_way.extend(chunks.into_iter().map(|chunk| stock_at(due, chunk)));
+        under_way.extend(chunks.into_iter().map(|chunk| self.stock_chunk(key, chunk)));
         while under_way.next().await.transpose()?.is_some() {}
         Ok(content)
     }
