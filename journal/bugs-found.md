@@ -338,6 +338,20 @@ learnt to complain of a leader that evidence convicts. The honest machines insid
 helped to depose their own leader within 100 ms. **Fix.** An equivocator no longer lets its machine hear evidence. The test
 is unchanged.
 
+## An entry member that passed nothing on was never blamed
+
+- **Symptom.** Once large files went down a chain, a save through an entry member that dropped every chunk had not ended after 130 s.
+- **Cause.** The entry kept its place unless more than f of its hops failed, and in a chain it has one.
+- **Fix.** It is blamed too when all its hops fail. And a member waits only for its planned source, so no circle of members can wait for each other.
+- **Test.** `relays_that_drop_chunks_cost_time_and_are_then_passed_over` in `crates/sim/tests/content.rs`, which found it and is unchanged.
+
+## Full members took small content
+
+- **Symptom.** With every disk nearly full, a large save was declined and a small one was saved.
+- **Cause.** Only the leader looked at its disk. The others took the request in, and could propose it as leaders.
+- **Fix.** A full member declines content from a client, and takes it only from another member.
+- **Test.** `small_content_goes_past_a_full_leader_and_is_declined_once_all_are_full` in `crates/sim/tests/content.rs`.
+
 ## Still open: seed 61716
 
 Of seeds 0 to 99,999, this one fails. After its storm, a `replay_old` liar leads and keeps its place, while the others fetch blocks

@@ -1,7 +1,7 @@
 # Moving large files
 
 A large file has to reach seven members on three continents, from a client with one uplink, past members that may
-drop or alter it. Every figure here is from one 32-core machine with one disk, with the lab's built-in delay, which
+drop or alter it. Up to "Over real TCP", every figure is from one 32-core machine with one disk, with the lab's built-in delay, which
 has no bandwidth limit and no TCP slow start. The kernel had no netem. The machine was busy with other work
 throughout (load average 100 to 400), and each figure is one run. Byte counts and medians are usable; p99s are not.
 
@@ -55,25 +55,83 @@ most 192 children. With 256, the two edges of a range in a tree of four levels c
   those messages share a connection with proposals. So a slow disk could have stopped the reading of proposals. We found
   it by reading, and gave bulk messages memory of their own (3579667).
 
-## Where it stands
+## Over real TCP
 
-Under `keel-lab up --site boston`, with `keel cp` and `keel cat`:
+The built-in delay hid most of what follows. To see it we joined eight network namespaces by a throwaway delay line on TUN devices,
+with the real round trips, an uplink of 250 MB/s at each site and 100 ms of buffer. We call that the model. It ran on the same
+crowded machine, so its figures are rough. Those from separate machines are in [the benchmarks](../docs/benchmarks.md#large-files).
+
+### A chain for many chunks, a tree for one
+
+The tree had Boston send three copies up one link. In the model, a save ran at 30 and 34% of eight plain streams. So the chunks of
+a longer file now go down a chain, in which each member sends once (f973585; its parent has the tree).
+
+| 1 GB from Boston, f = 2, in the model | MB/s |
+|---|---|
+| tree | 61 |
+| chain, as first written | 24, 69 and 15 |
+| chain, once its faults were mended (ee6d284) | 127 |
+
+In the run at 15, the chain crawled from one stall on. Reading the code gave two causes. A member that shunned its source waited for another instead, which might be
+waiting for it; and a source that had only been held up stayed shunned for 20 s. The machine's load differed between these runs too.
+
+The chain has costs. A chunk takes longer to reach a quorum, so the window grew from 60 to 80 MiB. It fits because each chunk now has a
+buffer of its own size: the client's peak fell from 205 to 173 MiB. And a member that is slow, but never silent, slows all behind it.
+We have not compared the two shapes on separate machines.
+
+### A connection of their own does not keep votes from waiting
+
+`ss` showed the round trip from Boston to Seattle rise from 68 to 170 ms during an upload, with over a tenth of the bytes sent twice. Eight
+BBR streams to each member filled the uplink's buffer, and votes share that buffer. A member now echoes each request for a chunk on the small
+messages' lane, and the asker narrows its window when the echoes run 15 ms late (dfc21b2).
+
+| worst p99 excess of small saves, quiet + `big-files.toml` | tree, no echoes | chain and echoes |
+|---|---|---|
+| in the model | 466, at a load average of 70 | 70, at 35; over 1,200 in two runs at 100 to 160 |
+| on separate machines | 197 | 219 |
+
+So it is not shown to help on those machines, where the tunnels are short of CPU rather than of bandwidth. It may cost there: a save ran at
+55% of plain TCP with the echoes ignored, and at 40 and 43% with them. We kept it for the queue that we saw in the model.
+
+Our next guess was the first hop, where the client hands a whole window to the member next door in one burst. "Spread an upload's window
+over time" gave 212 on separate machines, so we took it out again. (The 70 above was measured with it.) The worst home and site are both
+Boston, whose plain reads are slow too, and the bare echo is up to 376 ms late. That points at the two machines' tunnels, but we did not prove it.
+
+We had first suspected the disk. On one machine it does matter: a save ran at 32 MB/s on the shared disk and at 73 in memory.
+
+### Downloads dropped each other's replies
+
+Eight `keel cat` of 600 MB from one secondary took 15 to 20 s, where one took about a second. Each asks for a window of chunks, the secondary has
+64 MiB for all replies, and a reply that found no room was dropped, to be asked for again seconds later. Now room is reserved before the request is
+let in, so downloads wait for each other: 3.7 s (6045690). Answering "busy" would not have worked, since that reply needs room too.
+
+### The warm read
+
+A gigabyte cost the secondary 1.5 s of CPU, half on its one network thread and half on the tree's.
+
+| what | share of the secondary's CPU | what we did |
+|---|---|---|
+| TLS and the socket, on one thread | about half | the further strands of bulk links have threads of their own (0b19103) |
+| hashing what the cache had read | 14% | a checksum, since the reader checks the hash anyway (6c0b032) |
+| zeroing the buffer to read into | 9% | it is not zeroed |
+| copying the chunk into a frame | 9% | the frame points at it (6045690) |
+
+More threads made the client touch more fresh pages, a fifth of its CPU, so its window stays at 8 MiB while chunks come within 25 ms (f7b2b9f).
+The best rate rose from 991 to 1,537 MB/s, which is 48% of a loopback stream. The tree's thread still copies each chunk out of the page cache,
+at about 2 GB/s, so 60% of loopback needs reads off that thread. Several runs were far slower, at 15 to 18%. Besides the load, we suspect that a
+cache drops writes when its disk is behind, and a "warm" read then goes abroad for them.
+
+## The rest of the promise, with the real command
+
+One run on a file of 200 MB, with f = 1. `strace` counted the bytes on the client's sockets.
 
 | | |
 |---|---|
-| saving 1 GiB | 8.0 s: 135 MB/s, or 940 MB/s for the seven members on a disk that took 850 from `dd` |
-| reading it cold in Singapore | 3.3 s: 330 MB/s |
-| reading it warm at home | 1.3 s: 845 MB/s, a third of one plain TCP stream on loopback (2,560), where the bar is 60% |
-| on a member's disk | 1,025 MiB |
-| 10 GiB in from a pipe, and out again | client 180 and 119 MiB; in a like upload the largest server stayed at 268 MiB |
-
-The 10 GiB were one GiB ten times, for want of disk: all of it was cut, offered and read back, but one GiB was stored.
-In a profile of a short warm read, the client's largest cost (42%) was the kernel zeroing fresh pages; hashing was 10%.
-
-**Small saves beside large files are not shown to meet their bar** of 100 ms. Four 30 s runs of `quiet.toml` with
-`big-files.toml` kept every promise, and gave a worst p99 excess of 1,015, 258, 1,135 and 1,928 ms, with 3, 0, 22 and 13
-leaders replaced. In the second the bare echo ran 15 ms late at p99, and in the others 100 ms or more. So the machine
-explains much, but probably not all: in the second run saves slowed from 15 s on while plain reads did not, which points at
-the disk. In the third, a probe's syncs went from 1 ms to 25 to 55 when the kernel began to write out 12 GB of dirty
-pages, some of them the secondaries' caches. Syncing the caches every 4 MiB did not help (1,470 ms, on a machine as busy),
-and was not kept. It needs a quiet machine, and then members with disks of their own.
+| an upload killed after 120 MB, and run again | no file meanwhile; 81 MB sent |
+| one line appended; one byte changed; a copy in the project | 1.3 MB, 0.9 MB and 13 kB sent |
+| ranges of 1 byte, 100 kB and 10 MB | 14 kB, 115 kB and 10.03 MB received |
+| a download killed after 102 MB, and run again | nothing under the final name meanwhile; 99 MB received |
+| a cache and a pack damaged in four places each | read back whole |
+| a source that grows, or is deleted | "it changed while it was being read", and no version |
+| `cp -r` of three files of 300 MB | 177 MiB; 271 before its transfers shared one window (b9a8161) |
+| every disk 94% full | "out of disk space", for a small save too (7da4c16); reads and deletes go on |
