@@ -11,12 +11,12 @@ pub enum Error {
     Founded(PathBuf),
     #[error("the working directory is gone: `cd` to another, and start the server again")]
     Homeless,
-    #[error("cannot use {folder}: {source}")]
-    Format { folder: PathBuf, source: io::Error },
+    #[error("cannot use {folder}: {why}")]
+    Format { folder: PathBuf, why: io::Error },
     #[error("the disk under {0} is full: free some space and start the server again; nothing saved is lost")]
     Full(PathBuf),
-    #[error("the disk under {folder} failed: {source}; check it before starting the server again")]
-    Disk { folder: PathBuf, source: io::Error },
+    #[error("the disk under {folder} failed: {why}; check it before starting the server again")]
+    Disk { folder: PathBuf, why: io::Error },
 }
 
 impl Error {
@@ -25,8 +25,8 @@ impl Error {
             io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded | io::ErrorKind::FileTooLarge => {
                 Self::Full(folder.into())
             }
-            io::ErrorKind::Unsupported => Self::Format { folder: folder.into(), source },
-            _ => Self::Disk { folder: folder.into(), source },
+            io::ErrorKind::Unsupported => Self::Format { folder: folder.into(), why: source },
+            _ => Self::Disk { folder: folder.into(), why: source },
         }
     }
 }
