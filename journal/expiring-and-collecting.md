@@ -84,6 +84,19 @@ No save and no read failed.
 So disks stayed under 1.6 times the live data. In a third run, `3000 16 250 3`, all four members were killed at once seven
 times while 26 packs came and went. No save failed, and every file was read back.
 
+With two leases and every default, `10000 32 40 30` and `800 1200 1 30` ran side by side, 1,250 MiB live:
+
+| store | data folder | memory |
+|---|---|---|
+| nodes in the index, minutes 16 to 25 | 1,515 to 1,657 MiB | 183 to 256 MiB; no member gained more than 9 |
+| nodes in segments (`17a4067`), minutes 10 to 30 | 1,432 to 1,649 MiB | from 201 to 348 MiB, up to 360 to 501 |
+| the same with `memory_bytes` of 128 MiB, minutes 5 to 9 | 1,411 to 1,836 MiB | from 180 to 199 MiB, up to 192 to 216 |
+
+The first run shared its disk with other work, which filled it: 11 large saves were declined, and after 25 minutes the run ended. In
+the other two nothing failed. **With the newer store, memory was not flat within 30 minutes.** Every node that is written enters a cache
+of 192 MiB, and stays there after it is dead until it is pushed out. That would explain it, and with smaller caches the growth was slower.
+But no run was long enough to see it stop.
+
 ## What it does not do
 
 - A large file stays for five minutes after its save. A project that rewrites all its data faster than that takes over twice its size.
