@@ -2,7 +2,7 @@
 //!
 //! With stock TCP settings one connection carries a few megabytes in a round trip, which is far from
 //! filling a long path. Frames take turns on the further strands, and so do the replies to them. The first
-//! strand is left for a server's small frames, such as the content of small files.
+//! strand is left for a server's small frames, such as those of a copy.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};

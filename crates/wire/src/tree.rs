@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use keel_proof::content::ChunkId;
+use keel_proof::limits::INLINE_BYTES;
 use keel_proof::{Attestation, Blob, Block, Certificate, Epoch, Hash, Height, Pass, Query, RingId};
 use keel_proof::{Succession, Time};
 
@@ -129,6 +130,15 @@ impl ToTree {
             Self::Read(_) | Self::Survey(_) => Lane::Batches,
             Self::ReadChunk { .. } => Lane::Bulk,
             Self::Attested { .. } => Lane::Votes,
+            // A reader waits for these, and the bulk lane is tuned for throughput: it may pause, or be full of a copy.
+            Self::Holder { message: ToHolder::Chunks(Purpose::Read, chunks), .. }
+                if chunks
+                    .iter()
+                    .flat_map(|(_, bytes)| bytes)
+                    .all(|bytes| bytes.len() as u64 <= INLINE_BYTES) =>
+            {
+                Lane::Batches
+            }
             Self::Holder { message: ToHolder::Nodes { .. } | ToHolder::Chunks(..), .. } => Lane::Bulk,
             Self::Holder { .. } => Lane::Batches,
         }
