@@ -331,6 +331,13 @@ The storms had missed all of them, since no planned attack sends just these mess
 - **Fix.** If all servers answer and something needs attention, it looks again after 1.5 s. The second look can meet another handover.
 - **Test.** None: the moment cannot be held still on real servers.
 
+## A child stayed for ever with a parent that replayed
+
+- **Symptom.** Under `bad-caches.toml` at peak the worst p99 of plain reads was 508 ms, and in the simulator most reads went to the ring.
+- **Cause.** The parent dropped half of its pushes, and its child mended each gap too soon to trail by the 400 ms that made it move.
+- **Fix.** A parent that keeps skipping, or trails by 100 ms twice, is left. See [the entry](reading-past-bad-caches.md).
+- **Test.** `a_secondary_that_replays_or_feeds_late_slows_no_reader_of_its_child` in `crates/sim/tests/trials.rs`.
+
 ## Colluders turned themselves in
 
 **Symptom.** The lab's test in which f+1 members fork a ring failed every time: there was no fork. **Cause.** Members had

@@ -3,31 +3,27 @@
 A secondary needs a file's bytes only if someone at its site reads them. They can ride with each certified batch, or be
 pulled by hash at the first read. Pushing is commit 983932d, "Push small content with each batch". We kept pulling.
 
-Single runs on a 32-core machine that was badly overloaded by other work (load average 90 to 300).
+Our first comparison ran on a machine with a load average of 90 to 300, and its waits said nothing. This one is from 15 separate
+machines: `quiet.toml --load 4 --set duration_s=8 --set cluster.secondaries_per_site=8`, one run each, with that commit applied again
+to the code of "Go back sooner to a secondary that had one slow moment". Times are in ms.
 
 | | pull | push |
 |---|---|---|
-| **`quiet.toml`, 15 s, one after the other** | | |
-| primaries, MB/s sent | 39.9 | 54.1 |
-| secondaries' disk, MB | 146 | 405 |
-| plain reads at a site with a member: median, p99 | 9.5, 70 ms | 3.8, 76 ms |
-| at a site with none, less one round trip: median, p99 | 12, 83 ms | -64, 11 ms |
-| spread, p99 | 196 ms | 145 ms |
-| **`peak.toml` at 5%, 10,000 files, both at the same time** | | |
-| primaries, MB/s sent | 46.9 | 56.4 |
-| plain reads: median, p99 | 105, 966 ms | 152, 679 ms |
+| primaries: MB/s sent, cores | 110, 8.1 | 140, 8.1 |
+| secondaries: cores, MB on disk | 7.6, 362 | 7.6, 1,423 |
+| plain reads at a site with a member: median, p99 | 1.9, 32 | 1.1, 8.7 |
+| at a site with none, less one round trip: median, p99 | 0.1, 21 | -69, -40 |
+| fresh reads over the network's limit: median, p99 | 27, 128 | 19, 64 |
+| spread, p99 | 165 | 94 |
+| the bare echo's p99, late by | 30 | 8 |
 
-Pushing wins where it should: a site with no member saves a round trip on the first read of each new version. Where
-there is a member, a pull stays inside the site, and on a calmer machine such reads had a median of 1.5 ms and a p99 of
-10 ms. Pushing pays for every version at every site, read or not, out of the primaries' links and the caches' room. Since
-the wait of saves matters most, and pulling met the aims for reads and spread in the calmer runs of `quiet.toml`
-(spread p99 166 to 173 ms), we pull.
+The machines were calmer while we pushed, which flatters that column. But a third run that pulled, with the echo 12 late, still had a
+p99 of 30. So **pushing is better for readers than we had thought**, and here it cost no CPU. It costs the primaries 27% more bytes, and
+it writes every version into every site's cache, read or not: four times the disk. This run had room for all of it.
 
-**This is not settled at peak.** Three pairs of runs of `peak.toml` at 20 to 30%, one after the other, each came out
-better for pushing. In all of them the rings themselves were starved of CPU. In two, the bare echo's p99 was 2.5 and 10
-times later during the pulling run, so they say more about the machine than about Keel. In the third the echo was as late
-in both, and both collapsed, but four times as many reads failed with pulling. Repeat them on a calm machine. The option
-to try then is pushing only to sites with no member.
+We still pull. The caches at peak hold only a quarter of the data, so what nobody reads would push out what somebody does, and the primaries'
+links carry the saves, which matter most. **This is not settled at peak**, where we have no sound pair of runs. The option to try next is
+pushing only to the sites with no member, which gain a whole round trip.
 
 ## Fresh reads far from a member
 

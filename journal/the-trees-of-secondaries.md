@@ -1,7 +1,7 @@
 # The trees of secondaries
 
-Hundreds of secondaries must not load a ring, and any of them may lie or go quiet. The figures here are single runs
-on one 32-core machine that was busy with other work (load average 70 to 130). Trust the bytes. The CPU is a guide:
+Hundreds of secondaries must not load a ring, and any of them may lie or go quiet. Unless they say otherwise, the figures here
+are single runs on one 32-core machine that was busy with other work (load average 70 to 130). Trust the bytes. The CPU is a guide:
 the same work cost about twice as much when the machine was calmer, presumably because less was batched. Most p99s
 are the machine's.
 
@@ -19,16 +19,18 @@ Most of the primaries' bytes are their own agreement. The tree takes 15 MB/s off
 that would grow with each one added. But the tree alone hardly helps the secondaries: each follower still checks
 2f+1 signatures a push and executes every update. That is saved only by not following. So both are kept.
 
-With 400 secondaries against 16 (`many-secondaries.toml`, 15 s):
+We ran the first and the last again on 15 separate machines, with `--load 4` for 8 s, from the same two changes applied to later code:
 
-| | primaries: MB/s sent | cores | saves' p99 | secondaries: cores | the echo's p99, late by |
-|---|---|---|---|---|---|
-| 16 | 27.8 | 5.45 | 286 ms | 2.39 | 6 ms |
-| 400 | 34.8 | 4.76 | 322 ms | 4.86 | 14 ms |
+| design | primaries: MB/s sent | cores | secondaries: cores | disk, MB | plain reads: median, p99 | spread, p99 |
+|---|---|---|---|---|---|---|
+| every secondary follows every ring, from a member | 167 | 8.4 | 12.6 | 509 | 2.3, 30 | 169 |
+| two a site follow each ring, through a tree | 110 | 8.1 | 7.6 | 362 | 1.9, 32 | 165 |
 
-The bytes grew by 25%, and the aim is at most 20%. The members have as many children in both cases. The clients sent
-6.6 MB/s in place of 2.4, as they do when saves are late and they turn to every member, who then forward. We think
-that this is the cause, and have not shown it: it needs a calm machine.
+The bytes bear the first comparison out, and readers lose nothing by the tree. But the primaries' CPU differs by 4%, not by a third:
+that was the crowded machine. Saves were no better with the tree (p99 excess 95 against 56, with the echo 30 and 12 late).
+
+With 400 secondaries against 16 (`many-secondaries.toml`), the primaries' bytes grew by 25% on the crowded machine. We blamed late saves,
+which clients send to every member. On separate machines they were 30.0 MB/s against 29.9.
 
 The shape needs no messages. A site's secondaries are ranked for each ring, the ranking is read as a heap with four
 children a node, and the top hangs from the nearest member. Plain rendezvous hashing splits eight rings between two
@@ -46,7 +48,8 @@ verified only when it is about to cause a move, so comparing costs no signature 
 25 s had 890 moves, each asking for blocks again. Now each move doubles the lag allowed, up to 3.2 s, until 10 s pass
 without one. With every push delayed by 1.2 s for 30 s, five followers moved 135 times before and 30 times after
 (`followers_settle_down_when_every_parent_is_slow`). The price is that the third bad parent in a row can take more than
-3 s to leave. A parent that stays less than 400 ms behind is never left.
+3 s to leave. A parent that stayed less than 400 ms behind was never left, which turned out to be
+[our worst fault](reading-past-bad-caches.md).
 
 Two holes were closed by thinking as the liar. Liars could take all of a member's seats, so a follower with no seat
 still gets one push each time that it asks. And nobody is compared during a copy, so a parent could keep its child
@@ -58,7 +61,7 @@ feeding 1.5 s late, no read failed, and the worst p99 was under 80 ms in each 5 
 
 ## Pace
 
-A member pushes at most every 20 ms, and at once after a pause. Each certificate that it lets out costs every follower
+A member pushes at most every 20 ms, and at once after a pause or for a reader who waits. Each certificate that it lets out costs every follower
 and every reader 2f+1 signature checks; even so, those were about a fifth of a secondary's CPU under `quiet.toml`.
 Fresh reads start a round at most every 10 ms. We have not tried other values.
 

@@ -27,7 +27,7 @@ We found two ways in which late reads made more work.
 The primaries still send the most on a machine this starved, where whole processes are silent for longer than 150 ms.
 
 The price: a server that answers some reads and drops the others can use up the budget, and then hold a read
-for a second.
+for a second. Such a server [now loses its place](reading-past-bad-caches.md).
 
 With `quiet.toml` and `bad-caches.toml` no read failed. The worst site's p99 was 176 to 185 ms in the four 5 s windows
 after the first of each fault, and 370 and 249 ms in those two. Before any fault it was 389 ms.

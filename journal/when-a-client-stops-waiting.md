@@ -48,7 +48,8 @@ nearest first. A late server stays asked, and the first good answer wins.
   asked often, so every hiccup would have set off a copy.
 - The slack is learnt from answers, so a secondary that answers just in time can walk it up to the cap. The cap for
   plain reads was 400 ms and is now 120. It doubles for each server that one read has found late.
-- A server is passed over after four misses in a row, not one, and then probed with a single read.
+- A server is passed over after four misses, not one, and then probed with a single read. They once had to be
+  [in a row](reading-past-bad-caches.md).
 - Hedges have a budget: see [what the load costs](what-the-load-costs.md).
 
 ## Three holes found by rereading, not by a test
