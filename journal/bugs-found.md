@@ -363,3 +363,11 @@ is unchanged.
 
 Of seeds 0 to 99,999, this one fails. After its storm, a `replay_old` liar leads and keeps its place, while the others fetch blocks
 over and over, and six saves in a row take more than the 8.5 s allowed. No answer is wrong. The cause is not known.
+
+## A gateway forgot what its user had seen
+
+**Symptom.** The independent check saw `PUT 57; GET 57`, a restart of `keel s3 --max-stale`, and then `GET 54`. And after
+`PUT 8`, `keel cat --max-stale` gave 5. **Cause.** The gateway neither read nor wrote the floors in the user's profile. It made up
+for that with one fresh read for each bucket, which covers one ring, and a split project has several. **Fix.** It recalls the
+profile before each request and writes it before each answer, with one write for all that wait (`client/src/keeper.rs`).
+**Test.** `test_gateways_and_commands_of_one_profile_never_show_less_than_each_other`.

@@ -31,10 +31,12 @@ mod certified;
 mod driver;
 mod error;
 mod handle;
+mod keeper;
 mod profile;
 
 pub use crate::core::{Prepared, Recency};
 pub use certified::Certified;
 pub use error::{Account, Class, Error, Trouble, Witness};
 pub use handle::{Client, File, Page, Paging, Pick, Staged, User, WHOLE};
+pub use keeper::Keeper;
 pub use profile::{HOME_VARIABLE, Profile};

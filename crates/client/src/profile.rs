@@ -160,8 +160,16 @@ impl Profile {
             _ = client.follow(ring, &successions);
         }
         let user = client.user(self.key.clone());
-        memory.floors.into_iter().for_each(|(ring, floor)| user.session().raise(ring, floor));
+        raise(&user, memory.floors);
         Ok(user)
+    }
+
+    pub(crate) fn recall_floors(&self, user: &User) -> Result<(), Error> {
+        self.memory().map(|memory| raise(user, memory.floors))
+    }
+
+    pub(crate) fn memory_path(&self) -> PathBuf {
+        self.folder.join(MEMORY)
     }
 
     /// Makes what the user has seen durable. Call it before showing anyone an answer, so that no later
@@ -184,7 +192,7 @@ impl Profile {
 
     /// A damaged memory is an error: starting afresh would let reads go backward unannounced.
     fn memory(&self) -> Result<Memory, Error> {
-        if !self.folder.join(MEMORY).exists() {
+        if !self.memory_path().exists() {
             return Ok(Memory::default());
         }
         document(&self.folder, MEMORY)
@@ -207,6 +215,10 @@ impl Memory {
             }
         });
     }
+}
+
+fn raise(user: &User, floors: BTreeMap<RingId, Floor>) {
+    floors.into_iter().for_each(|(ring, floor)| user.session().raise(ring, floor));
 }
 
 fn read<T>(folder: &Path, name: &str, parse: impl FnOnce(&[u8]) -> Option<T>) -> Result<T, Error> {

@@ -7,7 +7,8 @@
 //! - `api` has S3's operations, each with its parameters, its reply and its errors.
 //! - `bucket` lays S3's ideas over a project: objects, versions, conditions and unfinished uploads.
 //!
-//! The gateway keeps nothing of its own, so any number may serve one bucket, and each may be killed.
+//! The gateway keeps nothing but what its users have seen, in their profiles. So any number may serve one
+//! bucket, and each may be killed.
 
 mod api;
 mod bucket;

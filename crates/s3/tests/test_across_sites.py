@@ -83,3 +83,21 @@ def test_versioning_holds_across_a_split_when_the_secondaries_replay():
         assert [bucket.get(name) for name in "az"] == [b"versioned"] * 2
     finally:
         lab.stop()
+
+
+def test_gateways_and_commands_of_one_profile_never_show_less_than_each_other():
+    replaying = '{ at_s = 1, do = "replay_old", target = { role = "secondary", count = 16 } }'
+    lab = Cluster("keel-lab", "up", "--site", "hamburg", "--set", f"fault = [{replaying}]")
+    try:
+        user, stale = User(lab.environment), ["--max-stale", "30"]
+        cat = ["keel", *stale, "cat", "keel://demo/a"]
+        with gateway(user, *stale) as (front,):
+            bucket = Bucket(front.boto(), "demo")
+            for body in (b"by the gateway %d" % number for number in range(20)):
+                bucket.put("a", body)
+                assert user.run(*cat) == body
+            for body in (b"by a command %d" % number for number in range(20)):
+                user.run("keel", "cp", "-", "keel://demo/a", input=body)
+                assert bucket.get("a") == body
+    finally:
+        lab.stop()

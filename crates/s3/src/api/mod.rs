@@ -46,7 +46,8 @@ macro_rules! operations {
         impl S3 for Api {
             $(async fn $name(&self, request: S3Request<$input>) -> S3Result<S3Response<$output>> {
                 let (account, names) = (self.account(&request)?, Named::by(&request));
-                names.recheck_if_denied(account, $module::$name(account, request)).await.map_err(|failure| failure.0)
+                let answer = names.recheck_if_denied(account, $module::$name(account, request));
+                account.serve(answer).await.map_err(|failure| failure.0)
             })*
         }
     };

@@ -14,7 +14,7 @@ mod versioning;
 
 use std::sync::Arc;
 
-use keel_client::{Prepared, Recency, User};
+use keel_client::{Keeper, Prepared, Recency, User};
 use keel_proof::limits::HIDDEN;
 use keel_proof::{Hash, Key, ProjectId, Right};
 use quick_cache::sync::Cache;
@@ -37,6 +37,7 @@ const WRITES_IN_DOUBT: usize = 256;
 pub struct Account {
     pub user: User,
     pub recency: Recency,
+    keeper: Arc<Keeper>,
     timelines: Cache<ProjectId, Arc<Timeline>>,
     /// Writes that were sent and have no outcome yet, by their [`Attempt`]'s token.
     in_doubt: Cache<Hash, Prepared>,
@@ -52,18 +53,27 @@ pub struct Bucket<'a> {
 }
 
 impl Account {
-    pub fn new(user: User, recency: Recency) -> Self {
-        Self { user, recency, timelines: Cache::new(KNOWN_BUCKETS), in_doubt: Cache::new(WRITES_IN_DOUBT) }
+    pub fn new(user: User, keeper: Arc<Keeper>, recency: Recency) -> Self {
+        Self {
+            user,
+            recency,
+            keeper,
+            timelines: Cache::new(KNOWN_BUCKETS),
+            in_doubt: Cache::new(WRITES_IN_DOUBT),
+        }
+    }
+
+    /// ⚠ A request starts from all that the user's profile has seen, and adds to that before it is answered.
+    pub async fn serve<T>(&self, request: impl Future<Output = Result<T>>) -> Result<T> {
+        self.keeper.recall()?;
+        let answer = request.await;
+        self.keeper.remember().await?;
+        answer
     }
 
     pub async fn bucket(&self, name: &str) -> Result<Bucket<'_>> {
         let project = self.user.client().project(name).await?.id;
-        let bucket = Bucket { account: self, user: &self.user, project, recency: self.recency };
-        // Floors are not kept on disk. One fresh read puts a new process past all that the last one saw.
-        if self.recency != Recency::Fresh && self.timelines.get(&project).is_none() {
-            bucket.timeline(Recency::Fresh).await?;
-        }
-        Ok(bucket)
+        Ok(Bucket { account: self, user: &self.user, project, recency: self.recency })
     }
 }
 

@@ -15,7 +15,7 @@ use std::{io, thread};
 use http::{Request, StatusCode};
 use hyper::body::Incoming;
 use hyper_util::rt::{TokioIo, TokioTimer};
-use keel_client::{Error, Profile, Recency};
+use keel_client::{Error, Keeper, Profile, Recency};
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use s3s::service::{S3Service, S3ServiceBuilder};
@@ -92,14 +92,15 @@ impl Gateway {
 
         let client = profile.connect()?.client().clone();
         let mut accounts = Vec::new();
-        for user in [profile].into_iter().chain(others) {
-            if user.directory().cluster != profile.directory().cluster {
+        for theirs in [profile].into_iter().chain(others) {
+            if theirs.directory().cluster != profile.directory().cluster {
                 let why = io::Error::other("it is a profile of another cluster");
-                return Err(Error::io(format!("cannot serve {}", user.folder().display()))(why));
+                return Err(Error::io(format!("cannot serve {}", theirs.folder().display()))(why));
             }
-            let (key, user) = (AccessKey::of(user)?, client.user(user.key().clone()));
+            let (key, user) = (AccessKey::of(theirs)?, client.user(theirs.key().clone()));
             let user = options.patience.map_or(user.clone(), |patience| user.with_patience(patience));
-            accounts.push((key.id.clone(), Account::new(user, options.recency)));
+            let keeper = Keeper::new(theirs.clone(), user.clone())?;
+            accounts.push((key.id.clone(), Account::new(user, keeper, options.recency)));
             gateway.keys.push(key);
         }
 

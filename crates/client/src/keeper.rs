@@ -1,0 +1,77 @@
+//! Keeps a user who stays connected, as a gateway's does, level with their profile.
+//!
+//! Commands, other gateways and this one's next run all share that profile, and none of them may show the
+//! user anything older than another has. So recall before each request, and remember before each answer.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::io;
+use std::os::unix::fs::MetadataExt;
+use std::sync::Arc;
+
+use keel_proof::RingId;
+use parking_lot::Mutex;
+
+use crate::core::Floor;
+use crate::{Error, Profile, User};
+
+pub struct Keeper {
+    profile: Profile,
+    user: User,
+    /// The memory as last recalled. It is only ever replaced whole, and while this is open no other file
+    /// can have its number.
+    recalled: Mutex<Option<(File, u64)>>,
+    remembered: Mutex<BTreeMap<RingId, Floor>>,
+    /// One write serves all the answers that waited for the one before.
+    writing: tokio::sync::Mutex<()>,
+}
+
+impl Keeper {
+    /// Fails if the profile cannot be read or written.
+    pub fn new(profile: Profile, user: User) -> Result<Arc<Self>, Error> {
+        profile.remember(&user)?;
+        let (recalled, remembered, writing) = Default::default();
+        Ok(Arc::new(Self { profile, user, recalled, remembered, writing }))
+    }
+
+    /// Raises the user's floors to the profile's.
+    pub fn recall(&self) -> Result<(), Error> {
+        let (path, mut recalled) = (self.profile.memory_path(), self.recalled.lock());
+        let number = recalled.as_ref().map(|(_, number)| *number);
+        let open_if_new = || {
+            let file = (Some(fs::metadata(&path)?.ino()) != number).then(|| File::open(&path)).transpose()?;
+            file.map(|file| file.metadata().map(|it| (file, it.ino()))).transpose()
+        };
+        match open_if_new() {
+            Ok(None) => Ok(()),
+            Ok(newer) => self.profile.recall_floors(&self.user).map(|()| *recalled = newer),
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+            Err(error) => Err(Error::io(format!("cannot read {}", path.display()))(error)),
+        }
+    }
+
+    /// Returns once all that the user has seen so far is on disk.
+    pub async fn remember(self: &Arc<Self>) -> Result<(), Error> {
+        let seen = self.user.session().floors();
+        if self.has_remembered(&seen) {
+            return Ok(());
+        }
+        let _turn = self.writing.lock().await;
+        if self.has_remembered(&seen) {
+            return Ok(());
+        }
+        let keeper = Arc::clone(self);
+        let write = move || {
+            let floors = keeper.user.session().floors();
+            keeper.profile.remember(&keeper.user).map(|()| *keeper.remembered.lock() = floors)
+        };
+        let written = tokio::task::spawn_blocking(write).await;
+        written.map_err(io::Error::other).map_err(Error::io("cannot write to the profile"))?
+    }
+
+    fn has_remembered(&self, seen: &BTreeMap<RingId, Floor>) -> bool {
+        let remembered = self.remembered.lock();
+        let covers = |kept: &Floor, floor: &Floor| kept.epoch >= floor.epoch && kept.height >= floor.height;
+        seen.iter().all(|(ring, floor)| remembered.get(ring).is_some_and(|kept| covers(kept, floor)))
+    }
+}
