@@ -13,7 +13,7 @@ use std::time::Instant;
 use keel_machine::{Input, Link, Part, Peer, Turns};
 use keel_wire::{FRAME_BYTES, Lane, Message};
 use parking_lot::{Condvar, Mutex};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
+use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, oneshot};
 
 /// The most messages of servers, and of clients, in one run.
 const SERVER_RUN: usize = 512;
@@ -30,7 +30,9 @@ pub(crate) struct Mailboxes(Vec<(Part, Mailbox)>);
 
 pub(crate) struct Mailbox {
     queues: Mutex<Queues>,
+    /// For a part that is a thread, and for one that is a task.
     arrived: Condvar,
+    arrived_for_task: Notify,
     server_memory: Memory,
     client_memory: Memory,
 }
@@ -81,7 +83,7 @@ impl Mailboxes {
     pub fn tell(&self, part: Part, input: Input) {
         if let Some(mailbox) = self.get(part) {
             mailbox.queues.lock().own.push(input);
-            mailbox.arrived.notify_one();
+            mailbox.wake();
         }
     }
 }
@@ -91,8 +93,8 @@ impl Mailbox {
         let pool =
             |bytes: usize| Arc::new(Semaphore::new(bytes.clamp(2 * FRAME_BYTES, Semaphore::MAX_PERMITS)));
         let memory = || Memory { bulk: pool(queue_bytes / 2), other: pool(queue_bytes) };
-        let (queues, arrived) = Default::default();
-        Self { queues, arrived, server_memory: memory(), client_memory: memory() }
+        let (queues, arrived, arrived_for_task) = Default::default();
+        Self { queues, arrived, arrived_for_task, server_memory: memory(), client_memory: memory() }
     }
 
     /// Returns when the connection may be read again.
@@ -120,12 +122,22 @@ impl Mailbox {
         !queues.own.is_empty() || queues.servers.inputs.len() + queues.clients.inputs.len() > CLIENT_RUN / 2
     }
 
+    /// Ends when there are inputs.
+    pub async fn filled(&self) {
+        while self.queues.lock().is_empty() {
+            self.arrived_for_task.notified().await;
+        }
+    }
+
+    fn wake(&self) {
+        self.arrived.notify_one();
+        self.arrived_for_task.notify_one();
+    }
+
     /// Waits for inputs, or for the deadline, and appends the next run of them.
     pub fn take(&self, deadline: Option<Instant>, run: &mut Vec<Input>) {
         let mut queues = self.queues.lock();
-        let empty = |queues: &mut Queues| {
-            queues.own.is_empty() && queues.servers.inputs.is_empty() && queues.clients.inputs.is_empty()
-        };
+        let empty = |queues: &mut Queues| queues.is_empty();
         match deadline {
             Some(deadline) => drop(self.arrived.wait_while_until(&mut queues, empty, deadline)),
             None => self.arrived.wait_while(&mut queues, empty),
@@ -145,8 +157,14 @@ impl Mailbox {
             Peer::Server(_) => self.queues.lock().servers.push(from, input, share),
             Peer::Client(_) => self.queues.lock().clients.push(from, input, share),
         };
-        self.arrived.notify_one();
+        self.wake();
         brake
+    }
+}
+
+impl Queues {
+    fn is_empty(&self) -> bool {
+        self.own.is_empty() && self.servers.inputs.is_empty() && self.clients.inputs.is_empty()
     }
 }
 

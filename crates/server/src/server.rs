@@ -13,7 +13,7 @@ use tokio::runtime::{self, Runtime};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::time::{sleep, timeout};
 
-use crate::driver::{Clock, drive};
+use crate::driver::{Clock, Driver};
 use crate::intake::Intake;
 use crate::mailbox::Mailboxes;
 use crate::monitor::Monitor;
@@ -66,7 +66,7 @@ impl Server {
 
         let verifier = Verifier::default();
         let mailboxes = Arc::new(Mailboxes::new(parts(me.role), config.queue_bytes()));
-        let report = completions(Arc::clone(&mailboxes), stop);
+        let report = completions(Arc::clone(&mailboxes), stop.clone());
         let (store, recovered) =
             Store::open(&folder.data(), &config.store(me.role), &directory, &verifier, report)?;
         let store = Arc::new(store);
@@ -106,7 +106,12 @@ impl Server {
             monitor,
             stepped_down: Arc::default(),
         });
-        start_parts(&world, &config, &context, &recovered, hooks.wrap.as_ref())?;
+        for (part, driver) in drivers(&world, &config, &context, &recovered, hooks.wrap.as_ref()) {
+            match me.role {
+                Role::Primary => start_thread(part, driver)?,
+                Role::Secondary => start_task(&runtime, part, driver, stop.clone()),
+            }
+        }
         network.serve(listener, Arc::new(intake));
         tracing::info!(role = ?me.role, "{} is listening on {address}", me.name);
         Ok(Self { world, fatal, runtime })
@@ -169,25 +174,38 @@ fn machine(
     }
 }
 
-fn start_parts(
+fn drivers(
     world: &Arc<World>,
     config: &Config,
     context: &Context,
     recovered: &Recovered,
     wrap: Option<&Wrap>,
-) -> Result<(), Error> {
+) -> Vec<(Part, Driver)> {
     let clock = Clock::start();
-    for &(part, _) in world.mailboxes.iter() {
+    let driver = |&(part, _): &_| {
         let context = Context { entropy: keel_net::entropy(), ..context.clone() };
         let mut machine = machine(part, config, context.clone(), recovered, clock.now());
         if let Some(wrap) = wrap {
             machine = wrap(part, &context, recovered, machine);
         }
-        let world = Arc::clone(world);
-        let thread = thread::Builder::new().name(format!("{part:?}").to_lowercase());
-        thread.spawn(move || drive(part, machine, &world, clock)).map_err(Error::Thread)?;
-    }
-    Ok(())
+        (part, Driver::new(part, machine, Arc::clone(world), clock))
+    };
+    world.mailboxes.iter().map(driver).collect()
+}
+
+fn start_thread(part: Part, driver: Driver) -> Result<(), Error> {
+    let thread = thread::Builder::new().name(format!("{part:?}").to_lowercase());
+    thread.spawn(move || driver.run_on_this_thread()).map(drop).map_err(Error::Thread)
+}
+
+/// A panic on the network's threads is otherwise taken for that of one connection.
+fn start_task(runtime: &Runtime, part: Part, driver: Driver, stop: mpsc::Sender<Error>) {
+    let task = runtime.spawn(driver.run_beside_the_network());
+    runtime.spawn(async move {
+        if task.await.is_err_and(|error| error.is_panic()) {
+            let _ = stop.send(Error::Panicked(format!("{part:?}").to_lowercase()));
+        }
+    });
 }
 
 fn completions(mailboxes: Arc<Mailboxes>, stop: mpsc::Sender<Error>) -> impl Fn(Completion) + Send + Sync {

@@ -1,7 +1,7 @@
 //! What a real server does for a machine, seen by a probe that the lab's hook puts in the ring's place.
 
 use std::collections::BTreeMap;
-use std::sync::mpsc;
+use std::sync::{Mutex, mpsc};
 use std::time::Duration;
 
 use keel_machine::{Action, Input, Instant, Machine, Notice, Now, Part, Ticket, Write};
@@ -46,14 +46,31 @@ impl Machine for Probe {
     }
 }
 
-/// One primary of a cluster whose other three never start.
-fn found(folder: &Folder) {
+struct Doomed;
+
+impl Machine for Doomed {
+    fn handle(&mut self, _: Now, _: Input, _: &mut Vec<Action>) {}
+
+    fn poll(&mut self, _: Now, _: &mut Vec<Action>) {
+        panic!("it is doomed");
+    }
+
+    fn deadline(&self) -> Option<Instant> {
+        None
+    }
+}
+
+/// A server hears of every panic in its process.
+static ONE_AT_A_TIME: Mutex<()> = Mutex::new(());
+
+/// One server of a cluster whose other four never start. They are primaries.
+fn found(folder: &Folder, our_role: Role) {
     let (identity, first_key) = (random_key(), keel_proof::VotingKeys::make(|_| random_key()));
     let (mut sites, mut servers, mut voting) = (Vec::new(), Vec::new(), BTreeMap::new());
-    for number in 0..4 {
+    for number in 0..5 {
         let (id, site, name) = (ServerId(number.into()), SiteId(number), number.to_string());
         let ours = |key: &SecretKey| if number == 0 { key.public() } else { random_key().public() };
-        let (role, address) = (Role::Primary, "127.0.0.1:0".into());
+        let (role, address) = (if number == 0 { our_role } else { Role::Primary }, "127.0.0.1:0".into());
         sites.push(Site { id: site, name: name.clone(), round_trips_ms: Vec::new() });
         servers.push(keel_proof::Server { id, name, site, role, address, identity: ours(&identity) });
         voting.insert(
@@ -61,20 +78,22 @@ fn found(folder: &Folder) {
             keel_proof::VotingKeys { rings: ours(&first_key.rings), catalog: ours(&first_key.catalog) },
         );
     }
+    voting.retain(|id, _| servers[id.0 as usize].role == Role::Primary);
     let administrators = Administrators { keys: [random_key().public()].into(), threshold: 1 };
     let layout = Layout { name: "test".into(), time: Time(0), administrators, sites, servers, voting };
     let config =
         Config { sign_ms: SIGN.as_millis() as u64, sync_ms: SYNC.as_millis() as u64, ..Config::default() };
-    folder.create(&identity, Some(&first_key)).unwrap();
+    folder.create(&identity, Some(&first_key).filter(|_| our_role == Role::Primary)).unwrap();
     folder.join(&layout.found().unwrap(), &config).unwrap();
     assert!(matches!(folder.create(&identity, Some(&first_key)), Err(Error::AlreadyCreated(_))));
 }
 
 #[test]
 fn a_server_signs_in_turn_syncs_keeps_time_and_stops_on_a_panic() {
+    let _alone = ONE_AT_A_TIME.lock();
     let temporary = tempfile::tempdir().unwrap();
     let (folder, key, (report, answers)) = (Folder::new(temporary.path()), random_key(), mpsc::channel());
-    found(&folder);
+    found(&folder, Role::Primary);
     let expected = [1, 2].map(|byte| key.sign(&Hash([byte; 32])));
     let probe =
         move || Probe { key: key.clone(), started: None, awaited: 3, dies: None, report: report.clone() };
@@ -100,4 +119,15 @@ fn a_server_signs_in_turn_syncs_keeps_time_and_stops_on_a_panic() {
         }
     }
     assert_eq!(signatures, expected);
+}
+
+#[test]
+fn a_secondary_stops_on_a_panic_too_though_its_part_runs_beside_the_network() {
+    let _alone = ONE_AT_A_TIME.lock();
+    let temporary = tempfile::tempdir().unwrap();
+    let folder = Folder::new(temporary.path());
+    found(&folder, Role::Secondary);
+    let hooks = Hooks { wrap: Some(Box::new(|_, _, _, _| Box::new(Doomed))), ..Hooks::default() };
+    let server = Server::start(&folder, hooks).unwrap();
+    assert!(matches!(server.wait(), Error::Panicked(part) if part == "tree"));
 }
