@@ -20,6 +20,11 @@ pub trait Wan: Send + Sync {
     /// The one-way delay between this server and a dialer, or `None` while they are cut off.
     /// It is asked for every frame.
     fn delay(&self, dialer: Dialer) -> Option<Duration>;
+
+    /// Whether this dialer is never delayed or cut off, so that its connections can be left alone.
+    fn spares(&self, _: Dialer) -> bool {
+        false
+    }
 }
 
 /// The stretch of the wide area that one connection crosses.

@@ -61,6 +61,10 @@ impl keel_net::Wan for Builtin {
         let cut_off = self.reach.cut_offs.iter().any(|cut| self.reach.severs(cut, dialer) && holds(cut));
         (!cut_off).then(|| self.reach.delays.get(usize::from(dialer.site.0)).copied().unwrap_or_default())
     }
+
+    fn spares(&self, dialer: Dialer) -> bool {
+        self.reach.cut_offs.is_empty() && self.delay(dialer) == Some(Duration::ZERO)
+    }
 }
 
 #[cfg(test)]

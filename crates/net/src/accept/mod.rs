@@ -135,7 +135,11 @@ impl<I: Inbox> Acceptor<I> {
 
     /// Gives the connection its place, as a server's or a client's, for as long as it lasts.
     async fn admit(&self, connection: Connection, link: Link, hello: Hello) -> Result<Infallible, LinkError> {
-        let path = self.wan.clone().map(|wan| Path { wan, dialer: hello.dialer });
+        let path = self
+            .wan
+            .clone()
+            .filter(|wan| !wan.spares(hello.dialer))
+            .map(|wan| Path { wan, dialer: hello.dialer });
         if let Some(path) = &path {
             path.handshake().await.ok_or(LinkError::Closed)?;
         }
