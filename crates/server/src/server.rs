@@ -221,7 +221,7 @@ fn network_runtime(threads: usize, role: Role) -> Result<Runtime, Error> {
     // Sockets are looked at after every few tasks, since one task's turn can take half a millisecond.
     builder.worker_threads(threads).thread_name(NETWORK_THREAD).event_interval(7).global_queue_interval(3);
     // A save crosses a primary's network some eight times, and a read crosses a secondary's twice.
-    let cycle = Duration::from_micros(if role == Role::Primary { 250 } else { 500 });
+    let cycle = Duration::from_micros(if role == Role::Primary { 250 } else { 1000 });
     builder.on_thread_park(move || keel_net::rest(cycle));
     builder.enable_all().build().map_err(Error::Thread)
 }
