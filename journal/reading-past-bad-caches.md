@@ -22,14 +22,14 @@ and at the site without one, whose round trip to a member is up to 70.
 | feeds 1.5 s late | 51, 104 | 0 | 1,340 | 9, 77 | 0 | 1,360 |
 | feeds 300 ms late | 393, 456 | 87 | never | 9, 77 | 0 | 1,280 |
 | lies | 21, 105 | 0 | 0 | 9, 77 | 0 | 0 |
-| replays | 49, 346 | 79 | never | 9, 76 | 0 | 4,000 |
+| replays | 49, 346 | 79 | never | 9, 77 | 0 | 800 |
 | both followers go silent | 4, 106 | 87 | 0 | 8, 76 | 6 | 0 |
-| both replay | 4, 194 | 99 | 0 | 48, 77 | 8 | 0 |
+| both replay | 4, 194 | 99 | 0 | 9, 77 | 7 | 0 |
 | both feed 300 ms late | 46, 456 | 87 | 0 | 47, 377 | 24 | 0 |
 | two members stall | 231, 245 | 0 | 1,400 | 181, 97 | 0 | 1,440 |
 | two members feed 300 ms late | 21, 572 | 25 | never | 54, 98 | 25 | 2,020 |
 | two members lie | 206, 117 | 0 | 2,860 | 206, 96 | 0 | 3,100 |
-| two members replay | 657, 526 | 0 | never | 229, 243 | 0 | 5,300 |
+| two members replay | 657, 526 | 0 | never | 231, 199 | 0 | 2,200 |
 | every secondary goes silent | 4, 184 | 100 | 0 | 4, 73 | 100 | 0 |
 | every secondary restarts empty | 21, 101 | 0 | 2,120 | 8, 77 | 0 | 1,060 |
 
@@ -43,7 +43,8 @@ On separate machines the 508 became 121, in a run whose worst p99 was 109 before
 2. **A parent that habitually trails or skips is left** (b2dfc1d). One sighting of it 100 ms behind starts a probation, and a second
    ends it. We did not just lower the limit from 400 to 100, since one slow moment of a site's member would then move the site to a
    far one. Four gaps in its pushes shun it for a minute. A shun of 2 s was tried first: the parent looked current between gaps, so
-   its child went back, and trailed again as late as 14 s after the fault.
+   its child went back, and trailed again as late as 14 s after the fault. For the same reason, a parent
+   that trails just after a gap gets the long shun too.
 3. **Reads go to a spare, not the member, once the followers have failed for 2 s.** The member came first so that a hiccup starts no
    copy. But nothing ever came after it, and the ring carried those sites for good.
 4. **A mute secondary is asked, but not waited for.** We found this one in the lab. Under `quiet.toml`, with both of a site's
@@ -76,5 +77,7 @@ That is a guess from those two facts; it has not been measured.
 ## Still missed
 
 - Both followers of *every* site feeding 300 ms late. Their hits are quick and their misses beat the hedge, so they keep their standing.
-- A parent that lies or replays may first be left as merely slow. Its child then tries it again, and trails for a moment once more. The
-  trial counts the last such moment against the 3 s, and three rows miss by that. So the command exits non-zero.
+- Two lying members: a follower last trailed 3.1 s after the fault, against 3. We think that it first left the liar as merely slow, and
+  tried it again.
+
+So the command exits non-zero.

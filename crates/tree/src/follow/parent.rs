@@ -268,7 +268,8 @@ impl Parent {
             Ok((newer, _)) => {
                 *lineage = newer;
                 turn.rare("left a parent that trailed");
-                self.shun(turn, self.server, Offence::Slow);
+                let skipped = self.gaps > 0 && !turn.passed(self.probation_ends);
+                self.shun(turn, self.server, if skipped { Offence::Skipped } else { Offence::Slow });
                 self.adopt(witness);
                 self.unsettle(turn);
             }
