@@ -26,8 +26,8 @@ const TICK: Duration = Duration::from_millis(50);
 
 const PULSE: Duration = Duration::from_millis(100);
 
-/// A tick or a sync this late means that we are the slow one, and can blame nobody.
-const OWN_STALL: Duration = Duration::from_millis(80);
+/// A tick or a sync this late starts the leaders' clocks afresh. Less only adds to the drag.
+const OWN_STALL: Duration = Duration::from_millis(200);
 
 /// After stepping down, for the requests that came to us to be forwarded and answered.
 const LINGER: Duration = Duration::from_millis(700);

@@ -145,6 +145,14 @@ struct Call {
     deadline: Instant,
 }
 
+impl Call {
+    /// Such an update stays at the gate. In a long overload, the ring would otherwise work only on those that
+    /// time out before their answer comes.
+    fn is_nearly_over(&self, now: Instant) -> bool {
+        self.deadline.since(now) < self.deadline.since(self.began) / 16
+    }
+}
+
 impl Core {
     /// `entropy` must be secret, and different at every start: the nonces of fresh reads come from it.
     pub fn new(directory: Arc<Directory>, site: SiteId, verifier: Verifier, entropy: Hash) -> Self {
@@ -206,7 +214,7 @@ impl Core {
                 errand,
                 admitted,
                 ..
-            }) = self.pending.get_mut(&tag)
+            }) = self.pending.get_mut(&tag).filter(|pending| !pending.call.is_nearly_over(now.instant))
             else {
                 self.knowledge.ring(ring).gate.left();
                 continue;

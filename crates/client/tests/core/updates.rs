@@ -8,7 +8,7 @@ use keel_wire::reply::{Declined, Reply};
 use keel_wire::ring::ToRing;
 
 use crate::ring::{FAR, HOME, Moment, Ring, owner, save_op, seal};
-use crate::stage::Stage;
+use crate::stage::{PATIENCE, Stage};
 
 const MEMBERS: [u32; 4] = [0, 10, 20, 30];
 const LEADER: ServerId = ServerId(0);
@@ -163,6 +163,37 @@ fn one_late_save_sends_the_next_ones_to_all_for_a_while() {
     stage.reply(LEADER, answer(&moment, &prepared));
     stage.pass(Duration::from_secs(11));
     assert_eq!(stage.first_sends(&ring), submits(&[0]));
+}
+
+#[test]
+fn beyond_a_ration_a_suspects_saves_go_to_one_witness_and_then_to_all_if_late() {
+    let ring = Ring::new();
+    let mut stage = Stage::new(&ring, HOME, owner());
+    stage.save(&ring);
+    stage.wait();
+    (0..10).for_each(|_| drop(stage.save(&ring)));
+    let prepared = stage.save(&ring);
+    assert_eq!(stage.told(&prepared), submits(&[0, 10]));
+    stage.wait();
+    assert_eq!(stage.told(&prepared), submits(&MEMBERS));
+}
+
+#[test]
+fn an_update_that_has_spent_its_time_at_the_gate_is_not_sent() {
+    for (waited, is_sent) in [(PATIENCE / 2, true), (PATIENCE * 31 / 32, false)] {
+        let ring = Ring::new();
+        let mut stage = Stage::new(&ring, HOME, owner());
+        let prepared = stage.save(&ring);
+        let first = stage.tag;
+        while !stage.sent().is_empty() {
+            stage.start_another(Operation::Update(prepared.clone()));
+        }
+        stage.pass(waited);
+        stage.sent();
+        stage.core.cancel(first);
+        stage.pass(Duration::ZERO);
+        assert_eq!(!stage.sent().is_empty(), is_sent);
+    }
 }
 
 #[test]

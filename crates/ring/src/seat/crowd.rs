@@ -1,8 +1,8 @@
 //! Whether a ring has more work than its leader can be held to.
 //!
 //! - A leader's window may be as small as [`LEAST_WINDOW`], and what does not fit waits or is turned away. So
-//!   while the ring certifies that much in the time of one save it is *crowded*, as it is while we ourselves
-//!   cannot keep up, and only guaranteed requests are held against the leader. Otherwise any writer could depose it, by bursts.
+//!   while the ring certifies that much in the time of one save, or we ourselves cannot keep up, it is
+//!   *crowded*. Only guaranteed requests are then held against the leader, or any writer could depose it by bursts.
 //! - It is *overloaded* if its leader then says so too. Copies of requests would only add to the load, so
 //!   we take none but the guaranteed, unless we are the clients' witness. No figure for capacity comes into it.
 

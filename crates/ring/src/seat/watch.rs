@@ -193,7 +193,7 @@ impl Seat {
         let (now, bound, stretch) = (step.instant(), self.bound(step), self.watch.patience.stretch());
         if self.watch.cheated || self.is_convicted(self.term.leader()) {
             Some("complained of a leader that cheated")
-        } else if self.watch.resigned || self.leader_is_silent(now) {
+        } else if self.watch.resigned || self.leader_is_silent(step) {
             Some("complained of a leader that is gone")
         } else if self.term.promise.tip.is_none() {
             let late = self.watch.undisturbed_for(now) > bound * 3 / 2 + stretch;
@@ -204,10 +204,12 @@ impl Seat {
         }
     }
 
-    fn leader_is_silent(&self, now: Instant) -> bool {
-        let last_fit = self.peers.last_fit(self.term.leader()).unwrap_or_default();
-        self.term.leader() != self.me
-            && now.since(self.watch.clock_from(last_fit)) > SILENCE + self.watch.patience.with_silence()
+    /// A pulse has half as far to go as a save.
+    fn leader_is_silent(&self, step: &Step) -> bool {
+        let (now, leader) = (step.instant(), self.term.leader());
+        let last_fit = self.watch.clock_from(self.peers.last_fit(leader).unwrap_or_default());
+        let drag = step.drag.on_a_save(now, &self.term.committee) / 2;
+        leader != self.me && now.since(last_fit) > SILENCE + drag + self.watch.patience.with_silence()
     }
 
     fn is_too_late(&mut self, step: &mut Step, bound: Duration) -> bool {
