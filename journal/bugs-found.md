@@ -371,3 +371,25 @@ over and over, and six saves in a row take more than the 8.5 s allowed. No answe
 for that with one fresh read for each bucket, which covers one ring, and a split project has several. **Fix.** It recalls the
 profile before each request and writes it before each answer, with one write for all that wait (`client/src/keeper.rs`).
 **Test.** `test_gateways_and_commands_of_one_profile_never_show_less_than_each_other`.
+## A liar kept the long timeouts that a storm had left
+
+- **Symptom.** Seed 61716 (at 34777a2): after its storm, a `replay_old` liar led and kept its place, members fetched blocks over and
+  over, and each save took 2 to 3 s. No answer was wrong.
+- **Cause.** Five leaders had failed in the storm, so three honest members had stretched their bound by 2.8 s. The other two had
+  restarted and complained all along, but with f liars it takes every honest member. The stretch was to end when a block was
+  certified at the usual pace, or by one step in 33 s. The liar dropped half of its proposals, so hardly a block was quick: the
+  evidence that would end the stretch was in the hands of the one who gained by it.
+- **Fix.** The stretch no longer moves the bound. It is patience, spent while the leader is late, so any leader gets 2.8 s of
+  lateness in all (`ring/src/seat/patience.rs`). A network that really is slow is now measured (`ring/src/drag.rs`).
+- **Test.** `a_leader_cannot_keep_its_stretch_by_making_every_block_slow` in `crates/sim/tests/views.rs`, and the planted bug
+  `watch-stretch-is-never-spent`. The fix changes the seed's course, so its passing now shows little.
+
+## A slow leader starved a ring whose members were short of cores
+
+- **Symptom.** `peak.toml` with `slow-leader.toml` on one saturated machine: a p99 excess of 12 s, and nobody was deposed.
+- **Cause** (read from the code; the figure matches the 10 s for which the attack sits on a request). Members that could not keep up
+  said "busy" to copies of late saves, and so never forwarded them. The leader sits on whatever nobody forwards.
+- **Fix.** Members refuse copies only when the leader too says that it is busy, and the next in line takes them even then.
+  Clients send that one member most of their copies: see [a-leader-must-earn-its-place.md](a-leader-must-earn-its-place.md).
+- **Test.** `beyond_a_ration_a_suspects_saves_go_to_one_witness_and_then_to_all_if_late` in `crates/client/tests/core/updates.rs`,
+  and `under_overload_only_the_next_in_line_takes_copies` in `crates/ring/tests/member/watch.rs`.

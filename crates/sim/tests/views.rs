@@ -148,27 +148,49 @@ fn leaders_that_stall_together_do_not_excuse_each_other_for_long() {
     timed_save(&mut sim);
 }
 
-/// Seed 61716. Only one follower gets each block, so all of them are slow, and votes never seem to flow.
+/// Seed 61716. Only one follower gets each proposal, and the others' fetches often fail, so that one never sees
+/// votes flow. The leader does not complain of itself, so it takes all three.
 #[test]
 fn a_leader_cannot_keep_its_stretch_by_making_every_block_slow() {
     let mut sim = stretched();
-    timed_save(&mut sim);
-    let leader = sim.leader(RING);
-    let favoured = Node::Server(ServerId((leader.0 + 1) % 4));
-    sim.lose(move |from, to, message| match message {
-        Message::Ring(ToRing::Member { ring: RING, message, .. }) if from == Node::Server(leader) => {
-            match message {
-                ToMember::Propose { .. } => to != favoured,
-                other => !matches!(other, ToMember::Vote(_)),
+    let (mut leader, mut fetches) = (None, [0; 4]);
+    sim.lose(move |from, to, message| match (from, message) {
+        (Node::Server(from), Message::Ring(ToRing::Member { ring: RING, message, .. })) => match message {
+            ToMember::Propose { .. } => {
+                leader = Some(from);
+                to != Node::Server(ServerId((from.0 + 1) % 4))
             }
-        }
+            ToMember::Fetch { .. } => {
+                fetches[from.0 as usize] += 1;
+                fetches[from.0 as usize] % 2 == 1
+            }
+            ToMember::Complain(_) => leader == Some(from),
+            _ => false,
+        },
         _ => false,
     });
-    let began = sim.now();
-    while sim.now() < began + Duration::from_secs(8) {
+    timed_save(&mut sim);
+    let (began, leader) = (sim.now(), sim.leader(RING));
+    while sim.leader(RING) == leader {
+        assert!(sim.now() < began + Duration::from_secs(15), "it keeps its place");
         timed_save(&mut sim);
     }
-    assert_ne!(sim.leader(RING), leader);
+}
+
+#[test]
+fn a_home_member_that_trails_is_not_asked_to_lead() {
+    let (mut sim, home) = (Sim::new(0, Shape::tolerating(1), Detail::Faults), ServerId(1));
+    sim.pause(home);
+    assert!(sim.run_until(Duration::from_secs(5), |sim| sim.leader(RING) != home));
+    lose(&mut sim, move |to, message| {
+        to == home && matches!(message, ToMember::Propose { .. } | ToMember::Fetched { .. })
+    });
+    sim.lose(move |_, to, message| to == Node::Server(home) && matches!(message, Message::Tree(_)));
+    sim.resume(home);
+    let deposed = |sim: &Sim| sim.rare.get("complained of a view that did not begin").copied();
+    assert!(!sim.run_until(Duration::from_secs(8), |sim| sim.leader(RING) == home || deposed(sim).is_some()));
+    sim.reconnect();
+    assert!(sim.run_until(Duration::from_secs(5), |sim| sim.leader(RING) == home));
 }
 
 #[test]

@@ -179,6 +179,19 @@ fn beyond_a_ration_a_suspects_saves_go_to_one_witness_and_then_to_all_if_late() 
 }
 
 #[test]
+fn a_save_that_was_sat_on_is_not_forgotten_with_time() {
+    let mut ring = Ring::new();
+    let mut stage = Stage::new(&ring, HOME, owner());
+    let prepared = stage.save(&ring);
+    let until_shown = stage.wait();
+    stage.pass(until_shown);
+    let moment = order(&mut ring, &stage, &prepared);
+    stage.reply(LEADER, answer(&moment, &prepared));
+    stage.pass(Duration::from_secs(60));
+    assert_eq!(stage.first_sends(&ring), submits(&MEMBERS));
+}
+
+#[test]
 fn an_update_that_has_spent_its_time_at_the_gate_is_not_sent() {
     for (waited, is_sent) in [(PATIENCE / 2, true), (PATIENCE * 31 / 32, false)] {
         let ring = Ring::new();

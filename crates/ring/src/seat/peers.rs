@@ -10,6 +10,9 @@ use keel_wire::ring::Progress;
 /// Three pulses missed, and some slack.
 pub(super) const SILENCE: Duration = Duration::from_millis(350);
 
+/// A member trails if its pulses take longer than this to show a height that we have reached.
+const TRAILING: Duration = Duration::from_millis(500);
+
 /// A server that is joining or has left gets pulses for this long after it last asked.
 const VISIT: Duration = Duration::from_secs(5);
 
@@ -27,17 +30,28 @@ struct Heard {
     earlier: Progress,
     /// The first and last pulse of its latest unbroken run of fit ones.
     fit: Option<(Instant, Instant)>,
+    /// A height that we wait for it to show, and since when.
+    mark: (Height, Instant),
+    trailed: Instant,
 }
 
 impl Peers {
-    pub fn hear(&mut self, now: Instant, from: ServerId, progress: Progress) {
+    pub fn hear(&mut self, now: Instant, from: ServerId, progress: Progress, our_height: Height) {
         let heard = self.heard.entry(from).or_insert(Heard {
             at: now,
             latest: progress,
             earlier: progress,
             fit: None,
+            mark: (our_height, now),
+            trailed: now,
         });
         heard.at = now;
+        if now.since(heard.mark.1) > TRAILING {
+            heard.trailed = now;
+        }
+        if progress.certified >= heard.mark.0.min(our_height) {
+            heard.mark = (our_height, now);
+        }
         heard.earlier = std::mem::replace(&mut heard.latest, progress);
         if progress.fit {
             let run = heard.fit.filter(|(_, last)| now.since(*last) <= SILENCE);
@@ -80,6 +94,11 @@ impl Peers {
     pub fn fit_for(&self, now: Instant, server: ServerId) -> Option<Duration> {
         let (first, last) = self.heard.get(&server)?.fit?;
         (now.since(last) <= SILENCE).then(|| now.since(first))
+    }
+
+    /// For how long it has been fit and has kept up with us, if it does now.
+    pub fn level_for(&self, now: Instant, server: ServerId) -> Option<Duration> {
+        Some(self.fit_for(now, server)?.min(now.since(self.heard.get(&server)?.trailed)))
     }
 
     /// Those that have claimed for a while to be past this point.

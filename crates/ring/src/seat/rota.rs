@@ -8,7 +8,8 @@ use keel_proof::{ServerId, View};
 use super::Seat;
 use crate::step::Step;
 
-/// The home member must be fit for this long before it is asked to lead again.
+/// The home member must have kept up for this long before it is asked to lead again. One that was paused
+/// says that it is fit while it is still working through what it missed.
 const HOME_PROBATION: Duration = Duration::from_secs(2);
 
 impl Seat {
@@ -24,7 +25,7 @@ impl Seat {
     /// The home member's next view, if it is time for it to lead again.
     pub(super) fn home_view(&self, step: &Step) -> Option<View> {
         let (now, home) = (step.instant(), self.term.committee.members[0].server);
-        let fit = home == self.me || self.peers.fit_for(now, home) >= Some(HOME_PROBATION);
+        let fit = home == self.me || self.peers.level_for(now, home) >= Some(HOME_PROBATION);
         let settled = self.term.promise.tip.is_some() && self.watch.undisturbed_for(now) > HOME_PROBATION;
         let due = fit && settled && !self.is_barred(now, home);
         self.coming_views().find(|view| due && self.term.committee.leader(*view).server == home)

@@ -125,7 +125,7 @@ impl Seat {
         let epoch = self.term.committee.epoch;
         let fellow = self.term.committee.member(from).is_ok();
         if fellow || progress.epoch > epoch {
-            self.peers.hear(step.instant(), from, progress);
+            self.peers.hear(step.instant(), from, progress, self.chain.height());
         }
         if fellow && progress.epoch == epoch {
             self.note_entered(step, from, progress.view);

@@ -30,6 +30,15 @@ fn lead(stage: &mut Stage, tip: &mut Head, time: Duration) {
     }
 }
 
+/// A whole window of the leader's own requests is certified, in no time.
+fn flood(stage: &mut Stage, tip: &mut Head) {
+    *tip = stage.block_of(tip, 0, vec![futile(); 400]);
+    stage.hear(0, ToMember::Propose { view: View(0), parcel: stage.peers.parcel(&tip.hash()).unwrap() });
+    for voter in stage.others() {
+        stage.hear(voter, ToMember::Vote(stage.peers.vote(voter, Commit, 0, tip)));
+    }
+}
+
 fn request(stage: &mut Stage) -> Entry {
     stage.peers.entry(1, stage.now.time, futile())
 }
@@ -90,12 +99,12 @@ fn within_a_users_fair_share_being_busy_stops_no_clock() {
     let (mut stage, mut tip) = settled();
     stage.all_say_busy = true;
     let censored = request(&mut stage);
-    let flood = stage.block_of(&tip, 0, vec![futile(); 1000]);
-    tip = stage.block_of(&flood, 0, vec![futile(); 1000]);
-    [&flood, &tip].into_iter().for_each(|head| stage.propose(0, head));
-    stage.votes(&[0, 1, 2], Commit, 0, &tip);
+    flood(&mut stage, &mut tip);
     stage.submit(censored);
-    lead(&mut stage, &mut tip, Duration::from_millis(1500));
+    for _ in 0..12 {
+        stage.run_for(MOMENT / 3);
+        flood(&mut stage, &mut tip);
+    }
     assert_eq!(stage.complaint(), Some(View(1)));
 }
 
@@ -124,4 +133,21 @@ fn a_deposed_leader_is_passed_over() {
     stage.begin_view(3, None);
     stage.run_for(Duration::from_secs(3));
     assert_eq!(stage.complaint(), Some(View(5)), "server 0 would lead view 4");
+}
+
+/// Somebody must, or a leader could say that it is busy and sit on whatever nobody forwards.
+#[test]
+fn under_overload_only_the_next_in_line_takes_copies() {
+    for (member, forwards) in [(1, 5), (3, 2)] {
+        let mut stage = Stage::new(member);
+        stage.all_say_busy = true;
+        let mut tip = stage.peers.genesis.clone();
+        stage.run_for(MOMENT);
+        flood(&mut stage, &mut tip);
+        for _ in 0..5 {
+            let copy = request(&mut stage);
+            stage.submit(copy);
+        }
+        assert_eq!(stage.said().filter(|said| matches!(said, ToMember::Forward { .. })).count(), forwards);
+    }
 }
