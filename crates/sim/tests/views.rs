@@ -148,7 +148,7 @@ fn leaders_that_stall_together_do_not_excuse_each_other_for_long() {
     timed_save(&mut sim);
 }
 
-/// Seed 61716. Only one follower gets each proposal, and the others' fetches often fail, so that one never sees
+/// Seed 61716. Only one follower gets every proposal, and the others' fetches often fail, so that one never sees
 /// votes flow. The leader does not complain of itself, so it takes all three.
 #[test]
 fn a_leader_cannot_keep_its_stretch_by_making_every_block_slow() {
@@ -156,9 +156,9 @@ fn a_leader_cannot_keep_its_stretch_by_making_every_block_slow() {
     let (mut leader, mut fetches) = (None, [0; 4]);
     sim.lose(move |from, to, message| match (from, message) {
         (Node::Server(from), Message::Ring(ToRing::Member { ring: RING, message, .. })) => match message {
-            ToMember::Propose { .. } => {
+            ToMember::Propose { parcel, .. } => {
                 leader = Some(from);
-                to != Node::Server(ServerId((from.0 + 1) % 4))
+                to != Node::Server(ServerId((from.0 + 1) % 4)) && parcel.block.head.height.0 % 2 == 0
             }
             ToMember::Fetch { .. } => {
                 fetches[from.0 as usize] += 1;
@@ -167,12 +167,14 @@ fn a_leader_cannot_keep_its_stretch_by_making_every_block_slow() {
             ToMember::Complain(_) => leader == Some(from),
             _ => false,
         },
+        // Or the ring would change its view only to go home.
+        (Node::Server(ServerId(1)), Message::Ring(ToRing::Pulse(..))) => true,
         _ => false,
     });
     timed_save(&mut sim);
     let (began, leader) = (sim.now(), sim.leader(RING));
     while sim.leader(RING) == leader {
-        assert!(sim.now() < began + Duration::from_secs(15), "it keeps its place");
+        assert!(sim.now() < began + Duration::from_secs(6), "it has had twice its stretch");
         timed_save(&mut sim);
     }
 }

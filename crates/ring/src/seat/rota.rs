@@ -12,14 +12,19 @@ use crate::step::Step;
 /// says that it is fit while it is still working through what it missed.
 const HOME_PROBATION: Duration = Duration::from_secs(2);
 
+/// Any other is preferred if it has kept up for this long.
+const STEADY: Duration = Duration::from_millis(500);
+
 impl Seat {
-    /// The next view whose leader is fit and not on the bench; failing that, fit; failing that, the next.
+    /// The next view whose leader is fit, not on the bench, and keeping up. Failing that, the best there is.
     pub(super) fn next_good_view(&self, step: &Step) -> View {
         let now = step.instant();
-        let leader = |view: &View| self.term.committee.leader(*view).server;
-        let fit = |view: &View| leader(view) == self.me || self.peers.fit_for(now, leader(view)).is_some();
-        let good = self.coming_views().find(|view| fit(view) && !self.is_barred(now, leader(view)));
-        good.or_else(|| self.coming_views().find(fit)).unwrap_or(self.term.view().next())
+        let flaws = |view: &View| {
+            let leader = self.term.committee.leader(*view).server;
+            let level_for = if leader == self.me { Some(STEADY) } else { self.peers.level_for(now, leader) };
+            (level_for.is_none(), self.is_barred(now, leader), level_for < Some(STEADY))
+        };
+        self.coming_views().min_by_key(flaws).unwrap_or(self.term.view().next())
     }
 
     /// The home member's next view, if it is time for it to lead again.
