@@ -4,7 +4,8 @@
 keep its place whatever its clients do. One seed on random round trips had said that both held
 ([an-honest-opponent.md](an-honest-opponent.md)). On the lab's round trips, from the farthest homes, neither did.
 
-Every figure here is simulated: processors and bandwidth are free, and there is one ring of seven and the catalog.
+Unless they say otherwise, the figures are simulated: processors and bandwidth are free, and there is one ring of seven
+and the catalog.
 
 ## Against the usual timer
 
@@ -12,8 +13,8 @@ The leader and the next in line collude, for 15 s. The usual timer is ours with 
 
 | p99 excess from 3 s on, worst seed | the usual timer (3 seeds) | ours (6 seeds) |
 |---|---|---|
-| it searches for the longest safe delay | 1,737 ms and still growing, never replaced | 368 ms |
-| it adds 500 ms | 540 ms, never replaced | 111 ms, replaced within 1.8 s |
+| it searches for the longest safe delay | 1,737 ms and still growing, never replaced | 382 ms |
+| it adds 500 ms | 540 ms, never replaced | 111 ms, replaced within 1.6 s |
 
 ## Against the engine that we did not use
 
@@ -25,62 +26,48 @@ other is from [own-agreement-core.md](own-agreement-core.md).
 | proposal to certificate, free syncs | 136.1 ms | 136.3 ms | level |
 | the same, 5 ms syncs | 227 ms, in real time | 146.4 ms | won, but theirs includes processor time |
 | syncs for each block and member | 8 | 2.1 | won |
-| gap in final blocks when the leader dies | 575 ms | 548 to 602 ms | level |
-| a leader 380 ms slow is replaced after | 0.90 s | 1.0 to 1.35 s | lost |
-| a leader of empty blocks is replaced after | 1.24 s | 0.99 s | won |
+| gap in final blocks when the leader dies | 575 ms | 546 to 602 ms | level |
+| a leader 380 ms slow is replaced after | 0.90 s | 1.2 to 1.9 s | lost |
+| a leader of empty blocks is replaced after | 1.24 s | 1.08 s | won |
 
-Our time for the slow leader includes the client's wait before it shows a save to the other members.
+Our time for the slow leader includes the client's wait before it shows a save to the other members, and the members'
+patience with a hiccup. Before they had any, it was 1.0 to 1.35 s.
 
 ## Every fault against its bar
 
-`cargo xtask sim trials` (70f1951) runs 40 saves a second, with homes at tokyo, singapore and miami in turn. A lone save
+`cargo xtask sim trials` runs 40 saves a second, with homes at tokyo, singapore and miami in turn. A lone save
 from the farthest site counts as a stall of 297 ms. The bars are in `crates/sim/src/trial/table.rs`, and the last
-column names the seeds that miss them, so the command fails for now.
+column names any seeds that miss them.
 
 | worst of the seeds, in ms | p99 excess | p99 wait | longest wait | stall | leader replaced | missed by |
 |---|---|---|---|---|---|---|
-| no fault | 11 | 302 | 304 | 297 | 0 of 6 | |
-| slow, searching | 368 | 553 | 863 | 419 | 2 of 6, within 3141 | |
-| slow by 100 ms | 139 | 403 | 406 | 297 | 0 of 6 | |
-| slow by 200 ms | 422 | 625 | 858 | 485 | 6 of 6, within 2547 | 4 |
-| slow by 300 ms | 111 | 299 | 1052 | 545 | 6 of 6, within 1653 | |
-| slow by 500 ms | 111 | 299 | 1606 | 918 | 6 of 6, within 1761 | |
-| slow by 2 s | 111 | 298 | 1868 | 1597 | 6 of 6, within 1046 | |
-| censor | 138 | 330 | 1871 | 620 | 6 of 6, within 1051 | |
-| equivocate | 111 | 301 | 562 | 384 | 6 of 6, within 463 | |
-| starve | 103 | 338 | 354 | 297 | 0 of 6 | |
-| false busy | 137 | 331 | 1872 | 1607 | 6 of 6, within 1038 | |
-| lie | 283 | 468 | 883 | 597 | 6 of 6, within 578 | |
-| replay old | 115 | 304 | 2023 | 1732 | 6 of 6, within 1591 | 4 |
-| followers lie | 75 | 307 | 480 | 297 | 0 of 6 | |
-| followers replay | 74 | 307 | 312 | 297 | 0 of 6 | |
-| leader killed | 136 | 343 | 795 | 561 | 6 of 6, within 627 | |
-| leader paused | 184 | 369 | 794 | 466 | 6 of 6, within 627 | |
-| site lost + liar | 166 | 322 | 778 | 497 | 6 of 6, within 608 | |
-| leader wiped + liar | 242 | 427 | 780 | 592 | 6 of 6, within 608 | |
-| next wiped + lying leader | 111 | 300 | 1177 | 1016 | 6 of 6, within 985 | |
-| two followers, wiped + liar | 21 | 307 | 475 | 297 | 0 of 6 | |
-| disks stall by 100 ms | 238 | 466 | 492 | 297 | 0 of 6 | |
-| disks stall by 250 ms | 611 | 782 | 875 | 479 | 0 of 6 | |
-| 80 ms signers | 304 | 548 | 554 | 472 | 0 of 6 | |
-| flood, small saves | 69 | 302 | 364 | 297 | 0 of 6 | |
-| flood, large saves | 11 | 301 | 471 | 297 | 0 of 6 | |
-| flood, 200 keys | 28 | 302 | 520 | 297 | 0 of 6 | |
-
-Some of the rows with `--saves-per-s 300 --seeds 3`:
-
-| worst of the seeds, in ms | p99 excess | p99 wait | longest wait | stall | leader replaced | missed by |
-|---|---|---|---|---|---|---|
-| slow, searching | 195 | 409 | 838 | 396 | 0 of 3 | |
-| slow by 200 ms | 112 | 300 | 932 | 435 | 3 of 3, within 1205 | |
-| censor | 138 | 332 | 1831 | 281 | 3 of 3, within 1010 | |
-| equivocate | 112 | 300 | 757 | 328 | 3 of 3, within 580 | |
-| starve | 105 | 338 | 356 | 261 | 0 of 3 | |
-| false busy | 138 | 332 | 1866 | 1569 | 3 of 3, within 1010 | |
-| leader killed | 195 | 391 | 777 | 489 | 3 of 3, within 587 | |
-| leader paused | 201 | 400 | 777 | 384 | 3 of 3, within 589 | |
-| site lost + liar | 167 | 324 | 784 | 413 | 3 of 3, within 594 | |
-| 80 ms signers | 303 | 547 | 557 | 521 | 0 of 3 | |
+| no fault | 11 | 302 | 303 | 297 | 0 of 6 | |
+| slow, searching | 382 | 611 | 839 | 413 | 1 of 6, within 3688 | |
+| slow by 100 ms | 139 | 403 | 407 | 297 | 0 of 6 | |
+| slow by 200 ms | 183 | 368 | 810 | 443 | 6 of 6, within 2557 | |
+| slow by 300 ms | 111 | 298 | 1122 | 562 | 6 of 6, within 2027 | |
+| slow by 500 ms | 111 | 299 | 1578 | 858 | 6 of 6, within 1567 | |
+| slow by 2 s | 112 | 298 | 1890 | 1650 | 6 of 6, within 1149 | |
+| censor | 137 | 331 | 1890 | 646 | 6 of 6, within 1189 | |
+| equivocate | 111 | 301 | 664 | 436 | 6 of 6, within 488 | |
+| starve | 88 | 338 | 354 | 297 | 0 of 6 | |
+| false busy | 136 | 330 | 1893 | 1659 | 6 of 6, within 1149 | |
+| lie | 122 | 304 | 1268 | 646 | 6 of 6, within 528 | |
+| replay old | 114 | 303 | 1937 | 1772 | 6 of 6, within 1755 | |
+| followers lie | 74 | 307 | 501 | 297 | 0 of 6 | |
+| followers replay | 74 | 308 | 309 | 297 | 0 of 6 | |
+| leader killed | 189 | 403 | 795 | 559 | 6 of 6, within 627 | |
+| leader paused | 253 | 438 | 794 | 466 | 6 of 6, within 627 | |
+| site lost + liar | 166 | 323 | 1119 | 497 | 6 of 6, within 608 | |
+| leader wiped + liar | 270 | 488 | 817 | 592 | 6 of 6, within 608 | |
+| next wiped + lying leader | 111 | 299 | 1170 | 1014 | 6 of 6, within 985 | |
+| two followers, wiped + liar | 21 | 307 | 477 | 297 | 0 of 6 | |
+| disks stall by 100 ms | 254 | 467 | 497 | 297 | 0 of 6 | |
+| disks stall by 250 ms | 597 | 788 | 860 | 505 | 0 of 6 | |
+| 80 ms signers | 165 | 445 | 459 | 421 | 0 of 6 | |
+| flood, small saves | 78 | 302 | 366 | 295 | 0 of 6 | |
+| flood, large saves | 11 | 302 | 472 | 295 | 0 of 6 | |
+| flood, 200 keys | 27 | 302 | 425 | 295 | 0 of 6 | |
 
 ## What the trials changed
 
@@ -103,6 +90,51 @@ Some of the rows with `--saves-per-s 300 --seeds 3`:
   Two liars are more than f for the lab's rings of four, and a lie about its view makes each ring skip a view once to fetch the
   liar. Whether those and a crowded machine explain all 47 is not established.
 
+## On real machines the trials' figures did not hold
+
+At peak on separate machines, the slow leader's worst p99 was 564 ms, the slow signer's 792, and honest leaders were deposed.
+
+**A save waited for the signer twice,** once for each vote, and each time for the signature under way too. Unsigned prepares
+would have made a lock that proves nothing. Signing the commit early is forbidden because its leaf can be guessed, so we made it
+unguessable: its sibling is a secret, and showing the path casts the vote (`ring/src/veil.rs`, 88d2aaf). Nothing on the wire
+changed. With 80 ms signers the trials' p99 excess fell from 304 to 166 ms.
+
+**The bound had five excuses,** each added for one bad run: a constant for capacity, a strain, a count of other late leaders, a
+credit and a stretch. Each was a switch that a leader could sit behind, as seed 61716 showed. Now there are two ideas (07db25f).
+
+- *Drag* moves the bound. It is what a member measures of its own timers, votes and backlog, and of its pulses' echoes. We first
+  meant members to tell each other these. They need not: if slow members hold a ring up, they are among those whose complaints
+  are needed, and what is never told cannot be lied about.
+- *Patience* never moves it. It is spent while the leader is late: 160 ms for a hiccup, and more for a burst or after a storm.
+  With that, the slack that a liar can use all the time went from 100 ms to 60.
+
+Patience first made things worse. A leader that was just over the bound spent it slowly, and was deposed after the 3 s onset
+("slow by 200 ms": 549 ms, against 422). So each spell of lateness costs 50 ms, and members look at the very moment that a
+request falls due (310). Two censors in a row would by our sums have cost over 2 s, so a negligent leader's successor gets none at first.
+We did not time the *proposal*, as Prime does. That bound is tighter, but TCP's slow start on a quiet link would break it.
+
+**Showing every save to every member** makes thirteen messages of one, just when cores are short. Four a second for each client keep all
+the clocks running. The rest go to one witness, the next in line, which makes three (903c68a). If a save is sat on even so, all go to all.
+
+**Probation lapsed,** and a busy client had 28 saves open before it noticed that the leader was sitting on them again (607 ms in
+one seed). It now ends only when one save, sent alone, comes back in time.
+
+| worst p99 excess at peak, one run each | before | after |
+|---|---|---|
+| `slow-leader.toml` from 3 s on, separate machines | 564 | 209 |
+| the same on one 32-core machine (faa8219, 903c68a) | 3,133; 4 leaders replaced | 413; none |
+| `slow-signer.toml`, separate machines | 792; 2 replaced | 217; none |
+| no fault, one 32-core machine (faa8219, 903c68a) | 557; 1 replaced | 418; none |
+
+The rows for separate machines are from different clusters and include other work on speed. The others differ by these changes alone.
+
+**Going home too soon.** With `lost-leaders.toml` each leader was replaced in 0.6 s, and yet the ring stalled for 2 s, later. A member
+that was paused or restarted says that it is fit while it is still working through what it missed. It was given its ring back, failed,
+and was followed by another like it. Members now compare its pulses with their own height, and prefer those that keep up.
+
+**The opponent had to improve.** Complaints now come later, so it overshot and was deposed in 4 seeds of 6, which flatters us. It now
+takes a relayed request as a warning, and is deposed in 1.
+
 ## The idle cost
 
 Heartbeats now fall on the clock's whole seconds, so a leader's rings share syncs, signatures and packets. An idle primary
@@ -112,11 +144,12 @@ about half in the kernel, waking threads. We left the pulses alone, since they a
 
 ## What still gets through
 
-- Two leaders in a row that are each only just too slow can put the second change of view after the 3 s onset.
-- Two in a row that drop half their messages can make a save wait just over 2 s.
-- Each client is sat on once before it knows. A leader that is otherwise prompt can do so again after each probation, which
-  for a busy client is more than 1% of its saves. No attack of ours does that yet.
+- A leader that is only just too slow can put the change of view after the 3 s onset.
+- Two silent liars in a row at the farthest homes make a save wait 1.9 s, which leaves little room under the bar of 2.
+- Each client is sat on once before it knows, and again if the witness is an accomplice or the leader passes its test on purpose.
+  No attack of ours does the last two.
+- A leader whose pulses stop for 350 ms is taken for dead. A server that is starved of cores for that long still loses its rings.
 - In a crowded ring only the guaranteed share is timed: two requests for each user, and 64 in all. A leader can tell which those
   are, and could delay the rest. We chose that over letting any writer depose it.
-- After a long outage, timeouts are stretched by up to 2.8 s, and two liars in a row could each use all of it. In 4,200 storms
-  the longest time from the healing to the next save was 4.8 s, and the 99th percentile 2.9 s.
+- After a long outage, each view may take 2.8 s longer to begin. In 1,000 storms the 99th percentile of the time from the healing
+  to the next save was 2.8 s. The longest was 10.4 s, when three views in a row did not begin.

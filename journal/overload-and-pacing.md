@@ -69,9 +69,39 @@ That variant was two constants, and was not committed.
   though the simulator showed 368. A server counted itself at capacity from 7,000 units of work a second, and the peak is about 6,100
   with bursts above that. Members then said "busy", and clients waited 2 s before showing a save to them. The threshold is now
   11,000, and a client waits longer only if the leader says "busy" too. The p99 became 224 ms, and the worst site's 564.
-  The threshold is still a constant that suits this size of cluster. At true capacity, a leader is timed on guaranteed requests only.
+  That threshold suited one size of cluster, and has since gone: see below.
 - **The busiest ring starved.** On a machine short of cores, a few saves in a hundred waited 13 to 16 s. Followers said "busy" to
   the *copies* of late saves, and clients took that as a reason to send the leader less. They now narrow only if the leader agrees,
   and the leader's window no longer shrinks for the first 100 ms of lateness. The p99 fell to 1.1 to 5.7 s, in shorter runs.
 
 Reno against BBR on `one-ring.toml`, one run each: an excess of 17 and 30 ms at the median and p99, against 35 and 65.
+
+## No figure for capacity
+
+A constant for capacity is wrong on every machine but one. It did three jobs, and each now rests on something measured.
+
+| job | now |
+|---|---|
+| allow for a slow pipeline | the *drag* that each member measures (`ring/src/drag.rs`) |
+| time only the guaranteed requests | the ring certifies a whole least window in a save's time, or our own votes are usually late |
+| say "busy" to copies, so that clients send less | that, and the leader's pulse says that its queue is long (`ring/src/seat/crowd.rs`) |
+
+Our first try also said "busy" whenever the member itself was behind. On a saturated machine that was always, nobody forwarded anything,
+and a slow leader had a p99 of 12 s. The leader's window now ignores lateness that the drag explains, up to 400 ms, so a machine that is
+slow for everyone no longer starves its busiest ring.
+
+An update waits at its client's gate for as long as the ring is overloaded. After a minute at twice the capacity, each would have been let
+in just before its deadline, and the ring would have worked only for callers that had gone. One with under a sixteenth of its time left now
+stays out. We found this by reasoning, and it has a test but no run.
+
+On one quiet 32-core machine, with an early form of 07db25f, one run each:
+
+```sh
+keel-lab run lab/workloads/one-project.toml --set duration_s=30 --set warmup_s=2 --remove-data
+keel-lab run lab/workloads/one-ring.toml --load 8 --set duration_s=10 --set warmup_s=2 --set files=16000 --remove-data
+```
+
+- **One project.** The p99 excess was 28 to 33 ms before the burst. The burst's slowest save took 2.3 s, at about 15,000 a second. Other users'
+  p99 excess was 122 ms in the worst 5 s, and 140 on the same ring over the run. No leader was replaced.
+- **40,000 a second on one ring.** It answered 19,400 a second at first and 16,000 eight seconds later, and in the end every save. No leader was replaced,
+  and the largest primary took 452 MB. The highest load that is *held* for 30 s was not measured on that machine; 15,000 had been for 5 s on another.
