@@ -36,7 +36,7 @@ pub struct Stage {
     /// While set, no sync ends, and no fetch is answered.
     pub disk_is_stuck: bool,
     pub blocks_are_withheld: bool,
-    /// What the others' pulses say that they have made final.
+    /// What the others' pulses say that they have made final, if that is more than the member has.
     pub claimed_height: Height,
     pub all_say_busy: bool,
     me: u32,
@@ -120,7 +120,7 @@ impl Stage {
     pub fn run_for(&mut self, time: Duration) {
         for _ in 0..time.div_duration_f64(STEP) as u32 {
             self.now = Now { instant: self.now.instant + STEP, time: self.now.time + STEP };
-            let certified = self.claimed_height;
+            let certified = self.final_head().map_or(Height(0), |head| head.height).max(self.claimed_height);
             let progress = Progress {
                 ring: RING,
                 epoch: Epoch(0),
