@@ -1,7 +1,7 @@
 //! The clients' side of a run, all of it through the real client library.
 //!
 //! [`preload`] sets the projects up, [`Load`] plays the schedule, and [`audit`] reads everything back.
-//! A lab stays on one thread, and shares no lock with others. Every operation goes through an `Actor`,
+//! Each lab has a thread, so no lock is shared between labs. Every operation goes through an `Actor`,
 //! which checks the answer and hands a line to the `Recorder`.
 
 mod actor;
@@ -16,7 +16,6 @@ pub mod roll_call;
 pub mod saved;
 
 use std::collections::BTreeMap;
-use std::num::NonZero;
 use std::sync::Arc;
 use std::thread;
 
@@ -46,16 +45,13 @@ const SLICE_US: i64 = SECOND / 20;
 /// By lab. `None` for one on another machine.
 type Shifts = Vec<Option<mpsc::UnboundedSender<Shift>>>;
 
-/// The labs of one thread, at work.
-type Crew = BoxFuture<'static, Result<Vec<Findings>>>;
-
 /// This machine's labs, connected and waiting.
 pub struct Load {
     plan: &'static Plan,
     schedule: Schedule,
     recorder: Recorder,
     shifts: Shifts,
-    labs: Vec<Crew>,
+    labs: Vec<BoxFuture<'static, Result<Findings>>>,
     meters: Vec<Arc<Meter>>,
 }
 
@@ -73,23 +69,21 @@ impl Load {
         let (life, history) = folder.new_history("run")?;
         let recorder = Recorder::start(&history, true)?;
         let verifiers: Vec<Verifier> = (0..plan.setup.sites()).map(|_| Verifier::default()).collect();
-        let (mut shifts, mut ready) = (vec![None; plan.people.labs.len()], Vec::new());
-        let mut by_site = BTreeMap::<usize, Vec<_>>::new();
+        let (mut shifts, mut labs, mut ready) = (vec![None; plan.people.labs.len()], Vec::new(), Vec::new());
         for index in plan.local_labs() {
             let site = plan.people.labs[index].site;
             let shared = (plan.setup.sharing == Sharing::Site).then(|| verifiers[site].clone());
             let ((sender, receiver), (connected, meters)) = (mpsc::unbounded_channel(), oneshot::channel());
             let pen = recorder.pen();
-            let work = async move {
+            let work = move || async move {
                 let lab = Lab::connect(plan, index, life, shared, pen).await;
                 let _ = connected.send(lab.meters());
-                lab.work(receiver).await
+                Ok(lab.work(receiver).await)
             };
             shifts[index] = Some(sender);
-            by_site.entry(site).or_default().push(work);
+            labs.push(at_site(plan, site, work).boxed());
             ready.push(meters);
         }
-        let labs = start_threads(plan, by_site);
         let schedule = Schedule::new(plan);
         let meters = try_join_all(ready).await.context("a lab could not start")?.concat();
         Ok(Self { plan, schedule, recorder, shifts, labs, meters })
@@ -104,7 +98,7 @@ impl Load {
             thread.spawn(move || hand_out(plan, schedule, &shifts, clock))?;
             let (resources, labs) = tokio::join!(measure(plan, &meters, clock), try_join_all(labs));
             all.resources = Some(resources);
-            for lab in labs?.into_iter().flatten() {
+            for lab in labs? {
                 all.lateness_us.extend(lab.lateness_us);
                 all.probes.extend(lab.probes);
                 lab.lies.into_iter().for_each(|(liar, count)| *all.lies.entry(liar).or_default() += count);
@@ -113,24 +107,6 @@ impl Load {
         recorder.finish().await?;
         Ok(all)
     }
-}
-
-/// Labs share threads rather than take every core. A busier thread is woken less, and its caches stay warm.
-fn start_threads<F>(plan: &Plan, by_site: BTreeMap<usize, Vec<F>>) -> Vec<Crew>
-where
-    F: Future<Output = Findings> + Send + 'static,
-{
-    let cores = thread::available_parallelism().map_or(1, NonZero::get);
-    let threads_a_site = (cores * 3).div_ceil(4 * by_site.len().max(1));
-    let mut crews = Vec::new();
-    for (site, mut labs) in by_site {
-        for threads_left in (1..=threads_a_site.min(labs.len())).rev() {
-            let share = labs.split_off(labs.len() - labs.len() / threads_left);
-            let work = || async { Ok(try_join_all(share.into_iter().map(tokio::spawn)).await?) };
-            crews.push(at_site(plan, site, work).boxed());
-        }
-    }
-    crews
 }
 
 /// A machine that comes back in the middle of a run leaves out what is already past.
