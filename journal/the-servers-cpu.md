@@ -47,7 +47,7 @@ every 500 µs instead of 250, which halves the most that its thread can wake. A 
 late at the median, where it was 0.7 on a calmer machine.
 
 Two network threads in place of a primary's three saved a further tenth in the echo. We kept three, as slack for
-floods and large files.
+floods and large files. [Later](work-that-fills-the-machine.md) we went to two.
 
 ## The map
 
@@ -60,7 +60,7 @@ batches of one. Hashing is 27% of that program, and nothing else is over 5%.
 - **The delay line as a plain queue**, with no channel or semaphore. We built it, and the echo could not tell the
   two apart.
 - **Hashing a push's map once, at its end.** A secondary would no longer check each block's root, and nodes are
-  numbered block by block.
+  numbered block by block. It was [built later](work-that-fills-the-machine.md).
 - **Remembering hot chunks.** The store does already.
 - **Polling only the rings that changed.** The whole poll is about 3% of a tree's thread.
 - **Hedged pulls.** A secondary asks the next member when a chunk is 80 ms late, with no budget. In a starved run at a

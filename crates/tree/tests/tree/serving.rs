@@ -92,9 +92,9 @@ fn a_link_is_shown_a_new_head_only_when_a_read_needs_it() {
         let Reply::Answer { answer, .. } = world.read(server, &read) else { panic!("no answer") };
         newest.0 - answer.certificate.head.height.0
     };
-    let behind = [("b", false), ("b", false), ("a", false), ("b", false), ("b", true)]
+    let behind = [("b", false), ("b", false), ("a", false), ("a", false), ("b", false), ("b", true)]
         .map(|(path, to_the_floor)| read_after_saving(path, to_the_floor));
-    assert_eq!(behind, [0, 1, 0, 1, 0]);
+    assert_eq!(behind, [0, 1, 0, 0, 1, 0]);
 
     world.save("b", b"last");
     world.run(ms(300));
