@@ -141,7 +141,7 @@ impl Checkpointer {
         for (ring, written) in std::mem::take(&mut self.written) {
             if let Some((_, root)) = self.latest.get(&ring).filter(|_| !self.loans.bind(ring)) {
                 let collector = self.collectors.entry(ring).or_default();
-                collector.step(&self.nodes.archive(ring), *root, written, self.grace)?;
+                collector.step(&self.nodes, (ring, *root), written, self.grace)?;
             }
         }
         Ok(())

@@ -2,6 +2,7 @@
 //!
 //! Each time an archive has grown by a quarter, the checkpoint's branches are walked, which names every live node. The
 //! segments with few of those are retired: what is live is appended again, and after a grace they are deleted.
+//! Dead nodes leave the cache at once, or it would fill with them however small the state.
 //! Nothing is recorded for this, so a crash loses nothing, and no node can be overlooked for ever.
 //!
 //! ⚠ A node that is younger than the root may belong to a later state, or to a copy under way. A segment that has
@@ -12,12 +13,12 @@ use std::io;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use keel_proof::Hash;
 use keel_proof::map::{self, MissingNode, Node, NodeSource};
+use keel_proof::{Hash, RingId};
 
 use super::archive::{Archive, LEAST_SEGMENT_BYTES, Segment};
 use super::segment::Tag;
-use super::{size_of_all, write_gently};
+use super::{Nodes, size_of_all, write_gently};
 
 /// A segment is retired when less than this much of it is live. So three bytes freed cost at most two written.
 const LIVE_PERCENT: u64 = 40;
@@ -59,12 +60,24 @@ impl NodeSource for Uncached<'_> {
 
 impl Collector {
     /// For after a checkpoint of this root is durable. `written` is the size of its new nodes.
-    pub fn step(&mut self, archive: &Archive, root: Hash, written: usize, grace: Duration) -> io::Result<()> {
+    pub fn step(
+        &mut self,
+        nodes: &Nodes,
+        (ring, root): (RingId, Hash),
+        written: usize,
+        grace: Duration,
+    ) -> io::Result<()> {
+        let archive = &*nodes.archive(ring);
         self.checkpoints += 1;
         if self.is_due(archive, root) {
             self.round = (root, self.checkpoints);
-            // What lies below a lost node is unknown, so nothing goes until the ring has mended it.
-            self.choose_victims(archive, root).unwrap_or_else(|_| self.settled_bytes = archive.bytes());
+            match self.choose_victims(archive, root) {
+                Ok(serial) => {
+                    nodes.evict(ring, |node| node.serial() <= serial && !self.is_live(Tag::of(&node.hash())))
+                }
+                // What lies below a lost node is unknown, so nothing goes until the ring has mended it.
+                Err(_) => self.settled_bytes = archive.bytes(),
+            }
         }
         let (mut moved, quota) = (0, written.max(LEAST_STEP_BYTES));
         while let Some(victim) = self.victims.pop_if(|_| moved < quota) {
@@ -91,7 +104,12 @@ impl Collector {
             && (has_grown || began + ROUND_CHECKPOINTS <= self.checkpoints)
     }
 
-    fn choose_victims(&mut self, archive: &Archive, root: Hash) -> Result<(), MissingNode> {
+    fn is_live(&self, tag: Tag) -> bool {
+        self.live.binary_search(&tag).is_ok()
+    }
+
+    /// Gives the root's serial.
+    fn choose_victims(&mut self, archive: &Archive, root: Hash) -> Result<u64, MissingNode> {
         let (source, mut live) = (Uncached(archive), Vec::new());
         let serial = source.node(&root)?.serial();
         map::each_hash(&source, root, |hash| live.push(Tag::of(hash)))?;
@@ -108,14 +126,13 @@ impl Collector {
         segments.retain(|(_, segment, live)| is_sparse(segment, *live));
         segments.sort_by_key(|(_, segment, live)| std::cmp::Reverse(live * 1000 / segment.length.max(1)));
         (self.live, self.victims) = (live, segments.into_iter().map(|(number, ..)| number).collect());
-        Ok(())
+        Ok(serial)
     }
 
     /// Gives the bytes moved.
     fn retire(&mut self, archive: &Archive, number: u32, quota: usize) -> io::Result<usize> {
         let mut nodes = Vec::new();
-        for label in archive.retire(number)?.into_iter().filter(|it| self.live.binary_search(&it.tag).is_ok())
-        {
+        for label in archive.retire(number)?.into_iter().filter(|it| self.is_live(it.tag)) {
             nodes.extend(archive.read_at(label, number)?.map(Arc::new));
         }
         write_gently(archive, &nodes, quota, |_| ())?;

@@ -129,8 +129,12 @@ impl Nodes {
 
     pub fn delete_all(&self, ring: RingId) -> io::Result<()> {
         self.archive(ring).delete_all()?;
-        self.decoded.retain(|(of, _), _| *of != ring);
+        self.evict(ring, |_| true);
         Ok(())
+    }
+
+    fn evict(&self, ring: RingId, is_dead: impl Fn(&Node) -> bool) {
+        self.decoded.retain(|(of, _), node| *of != ring || !is_dead(node));
     }
 
     fn load(&self, ring: RingId, hash: &Hash) -> Option<Arc<Node>> {
