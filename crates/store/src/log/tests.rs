@@ -1,3 +1,5 @@
+use std::collections::BTreeSet;
+
 use proptest::prelude::*;
 
 use super::*;
@@ -12,6 +14,10 @@ fn open(files: &MemoryFiles) -> (Log<MemoryFiles>, Vec<Blob>) {
 
 fn record(number: usize) -> Blob {
     number.to_le_bytes().repeat(1 + number * 37 % 150).into()
+}
+
+fn chunk(number: usize) -> (ChunkId, Blob) {
+    (ChunkId { project: keel_proof::ProjectId(1), hash: Hash::of("chunk", &number) }, record(number))
 }
 
 fn commit(log: &mut Log<MemoryFiles>) -> io::Result<()> {
@@ -35,6 +41,12 @@ enum Step {
     Mark,
     Forget,
     Shred,
+    Carry,
+    /// A chunk that is more than a group can carry.
+    Overload,
+    /// The pack is asked to sync, and the oldest such sync ends.
+    Stow,
+    Stowed,
     Commit,
     /// Stops a commit after so many changes, and the recovery too, then loses power or only the process.
     Crash {
@@ -48,18 +60,64 @@ fn step() -> impl Strategy<Value = Step> {
     let lost = prop::option::of(prop::collection::vec(any::<bool>(), 1..12));
     let crash =
         (0..9u32, 0..6u32, lost).prop_map(|(commit, recovery, lost)| Step::Crash { commit, recovery, lost });
-    prop_oneof![8 => Just(Step::Append), 1 => Just(Step::Mark), 1 => Just(Step::Forget), 1 => Just(Step::Shred), 4 => Just(Step::Commit), 2 => crash]
+    let cargo = prop_oneof![12 => Just(Step::Carry), 1 => Just(Step::Overload), 3 => Just(Step::Stow), 3 => Just(Step::Stowed)];
+    prop_oneof![8 => Just(Step::Append), 1 => Just(Step::Mark), 1 => Just(Step::Forget), 1 => Just(Step::Shred), 4 => Just(Step::Commit), 2 => crash, 8 => cargo]
+}
+
+/// The scribe's dealings with a pack that loses all that was not synced.
+#[derive(Default)]
+struct Pack {
+    /// Since the start. The first `synced` of them are durable.
+    written: Vec<ChunkId>,
+    synced: usize,
+    syncing: VecDeque<(Progress, usize)>,
+    /// The chunks that a restart must find in the log, since a vote may rest on them.
+    owed: BTreeSet<ChunkId>,
+    /// How many of `written` are owed or durable.
+    committed: usize,
+}
+
+impl Pack {
+    fn carry(&mut self, log: &mut Log<MemoryFiles>, (id, bytes): (ChunkId, Blob)) {
+        self.written.push(id);
+        log.carry(id, bytes);
+    }
+
+    fn stow(&mut self, log: &Log<MemoryFiles>) {
+        self.syncing.push_back((log.progress(), self.written.len()));
+    }
+
+    fn stowed(&mut self, log: &mut Log<MemoryFiles>) {
+        let Some((progress, synced)) = self.syncing.pop_front() else { return };
+        self.written[self.synced..synced].iter().for_each(|id| _ = self.owed.remove(id));
+        self.synced = synced;
+        log.stowed(progress);
+    }
+
+    fn commit(&mut self, log: &mut Log<MemoryFiles>) -> io::Result<()> {
+        if log.is_overloaded() {
+            self.stow(log);
+            (0..self.syncing.len()).for_each(|_| self.stowed(log));
+            log.unload();
+        }
+        commit(log)
+    }
+
+    fn owe_what_was_written(&mut self) {
+        self.owed.extend(&self.written[self.committed.max(self.synced)..]);
+        self.committed = self.written.len();
+    }
 }
 
 proptest! {
     #![proptest_config(ProptestConfig::with_cases(2000))]
 
     #[test]
-    fn a_crash_at_any_point_keeps_all_that_was_synced(steps in prop::collection::vec(step(), 0..120)) {
+    fn a_crash_at_any_point_keeps_all_that_was_synced(steps in prop::collection::vec(step(), 0..180)) {
         let files = MemoryFiles::default();
         let (mut log, _) = open(&files);
         let (mut appended, mut mark, mut floor) = (Vec::new(), 0, 0);
-        let mut synced = 0..0;
+        let (mut synced, mut pack) = (0..0, Pack::default());
         for (number, step) in steps.into_iter().enumerate() {
             match step {
                 Step::Append => {
@@ -75,8 +133,13 @@ proptest! {
                     floor = mark;
                     log.forget();
                 }
+                Step::Carry => pack.carry(&mut log, chunk(number)),
+                Step::Overload => pack.carry(&mut log, (chunk(number).0, vec![0; CARGO_BYTES + 1].into())),
+                Step::Stow => pack.stow(&log),
+                Step::Stowed => pack.stowed(&mut log),
                 Step::Commit => {
-                    commit(&mut log).unwrap();
+                    pack.commit(&mut log).unwrap();
+                    pack.owe_what_was_written();
                     if appended.len() > synced.end {
                         synced = floor..appended.len();
                     }
@@ -84,14 +147,21 @@ proptest! {
                 Step::Crash { commit: in_commit, recovery, lost } => {
                     let mut lost = lost.map(|pattern| pattern.into_iter().cycle());
                     files.fail_after(Some(in_commit));
-                    commit(&mut log).ok();
+                    pack.commit(&mut log).ok();
                     files.fail_after(Some(recovery));
                     Log::open(files.clone(), SEGMENT_BYTES).ok();
                     lost.iter_mut().for_each(|lost| files.lose_power(|| lost.next().unwrap()));
                     files.fail_after(None);
-                    let records;
-                    (log, records) = open(&files);
-                    prop_assert!(records == appended[synced] || records == appended[floor..]);
+                    let (records, chunks);
+                    (log, Contents { records, chunks }) = Log::open(files.clone(), SEGMENT_BYTES).unwrap();
+                    prop_assert!(records == appended[synced.clone()] || records == appended[floor..]);
+                    if records != appended[synced] {
+                        pack.owe_what_was_written();
+                    }
+                    let written = Vec::from_iter(chunks.into_iter().map(|(id, _)| id));
+                    prop_assert!(pack.owed.iter().all(|id| written.contains(id)));
+                    pack = Pack { written, ..Pack::default() };
+                    pack.owe_what_was_written();
                     (synced, appended, mark, floor) = (0..records.len(), records, 0, 0);
                 }
             }
@@ -141,9 +211,6 @@ fn a_log_works_again_after_amnesia() {
 
 #[test]
 fn a_chunk_comes_back_until_it_is_stowed_even_if_its_records_are_forgotten() {
-    let chunk = |number: u8| {
-        (ChunkId { project: keel_proof::ProjectId(1), hash: Hash([number; 32]) }, record(number.into()))
-    };
     let carried = |files: &MemoryFiles| Log::open(files.copy(), SEGMENT_BYTES).unwrap().1.chunks;
     let (files, mut log) = filled(1);
     let mut progress = Vec::new();

@@ -1,6 +1,7 @@
 //! The whole store, on the real file system.
 
 mod fixture;
+mod kills;
 mod leases;
 mod loans;
 mod nodes;
