@@ -151,9 +151,12 @@ impl Cache {
             let entry = self.contents.lock().entries.get(&key).copied();
             let Some(entry) = entry.filter(|entry| entry.place.pack == oldest.number) else { continue };
             let survivor = entry.read.then(|| self.read_entry(key)).flatten();
-            self.contents.lock().entries.remove(&key);
-            if let Some((id, bytes)) = survivor {
-                result = result.and_then(|()| self.append(ring, &id, &bytes));
+            if let Some((id, bytes)) = &survivor {
+                result = result.and_then(|()| self.append(ring, id, bytes));
+            }
+            // A survivor's entry has been replaced, so no reader ever finds it missing.
+            if survivor.is_none() || result.is_err() {
+                self.contents.lock().entries.remove(&key);
             }
         }
         // Closing a deleted file is slow, so it happens outside the lock.
