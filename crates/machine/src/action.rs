@@ -18,7 +18,7 @@ pub enum Action {
     /// Answered by `Synced` once all of this part's earlier writes are durable.
     Sync(Ticket),
     /// Stores these states as their rings' latest, and is answered by `Checkpointed` once that and this
-    /// part's earlier writes are durable. A ring's checkpoint never moves to a lower height.
+    /// part's earlier writes are durable. A ring's checkpoint never moves to a lower epoch, or down within one.
     Checkpoint(Ticket, Vec<Snapshot>),
     /// Answered by `Signed`. A server makes one signature at a time.
     Sign(SecretKey, Hash),
@@ -57,6 +57,7 @@ pub enum Write {
     /// Encoded nodes of a ring's Merkle map, copied from a peer, children before parents.
     Nodes(RingId, Vec<(Hash, Blob)>),
     /// Releases a ring's pins. Deletes its checkpoint and all its nodes, once this part's earlier checkpoints are stored.
+    /// A later copy or checkpoint of the ring may call that off.
     Abandon(RingId),
     /// Replaces the note of how far the scrub has come. A crash may bring back an earlier one.
     Scrubbed(Blob),

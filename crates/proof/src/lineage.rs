@@ -119,6 +119,11 @@ impl Lineage {
         )
     }
 
+    /// Whether a recovery has gone on from below this head.
+    pub fn has_lost(&self, epoch: Epoch, height: Height) -> bool {
+        self.since(epoch).iter().any(|next| next.last_head().height < height)
+    }
+
     /// The rings that this one split off from, its parent first.
     pub fn ancestors(&self) -> Vec<RingId> {
         let mut rings: Vec<_> = self.committees.iter().rev().map(|committee| committee.ring).collect();

@@ -12,7 +12,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use keel_machine::Snapshot;
 use keel_proof::map::NodeSource;
 use keel_proof::state::State;
-use keel_proof::{Certificate, Directory, Epoch, Hash, Height};
+use keel_proof::{Certificate, Directory, Epoch, Head};
 use keel_proof::{RingId, Succession, Verifier};
 
 use crate::index::{Index, Table};
@@ -74,7 +74,7 @@ pub struct Checkpointer {
     index: Index,
     nodes: Arc<Nodes>,
     grace: Duration,
-    latest: BTreeMap<RingId, (Height, Hash)>,
+    latest: BTreeMap<RingId, Head>,
     /// The rings that were just checkpointed, and the size of their new nodes.
     written: BTreeMap<RingId, usize>,
     collectors: BTreeMap<RingId, Collector>,
@@ -94,8 +94,7 @@ impl Checkpointer {
         let loans = Loans::open(index.clone(), Arc::clone(&nodes));
         let stored = index.all(Table::Checkpoints).collect();
         let snapshots = Checkpoint::verify_all(stored, directory, verifier, |ring| nodes.source(ring));
-        let heads = snapshots.iter().map(|snapshot| (snapshot.ring(), &snapshot.certificate.head));
-        let latest: BTreeMap<_, _> = heads.map(|(ring, head)| (ring, (head.height, head.root))).collect();
+        let latest = snapshots.iter().map(|it| (it.ring(), it.certificate.head.clone())).collect();
         let (written, collectors, abandoned) = Default::default();
         (Self { index, nodes, grace, latest, written, collectors, abandoned, loans }, snapshots)
     }
@@ -105,8 +104,8 @@ impl Checkpointer {
         let mut batch = self.index.batch();
         for snapshot in snapshots {
             let (ring, head) = (snapshot.ring(), &snapshot.certificate.head);
-            let previous = self.latest.get(&ring).copied();
-            if previous.is_some_and(|(height, _)| height > head.height) {
+            let previous = self.latest.get(&ring).map(|previous| (previous.epoch, previous.height));
+            if previous > Some((head.epoch, head.height)) {
                 continue;
             }
             if previous.is_none() {
@@ -114,15 +113,24 @@ impl Checkpointer {
             }
             self.abandoned.remove(&ring);
             self.written.insert(ring, self.nodes.flush(ring, &snapshot.state.map().unflushed())?);
+            if previous.is_some_and(|(epoch, height)| snapshot.lineage.has_lost(epoch, height)) {
+                // ⚠ The collector went by a state that is lost, and what that one lacked is coming back.
+                self.written.remove(&ring);
+                self.collectors.remove(&ring);
+                self.nodes.archive(ring).reinstate();
+            }
             batch.insert(Table::Checkpoints, &ring, &Checkpoint::of(snapshot));
-            self.latest.insert(ring, (head.height, head.root));
+            self.latest.insert(ring, head.clone());
         }
         batch.commit()?;
         self.index.sync()
     }
 
-    /// Drops a ring's checkpoint now, and its nodes by and by.
+    /// Drops a ring's checkpoint now, and its nodes by and by, unless it has been joined again.
     pub fn abandon(&mut self, ring: RingId) -> io::Result<()> {
+        if !self.nodes.is_left(ring) {
+            return Ok(());
+        }
         let mut batch = self.index.batch();
         batch.remove(Table::Checkpoints, &ring);
         self.loans.end(ring, &mut batch);
@@ -134,14 +142,14 @@ impl Checkpointer {
 
     /// Gives back some of the space that no checkpoint needs.
     pub fn collect(&mut self) -> io::Result<()> {
-        self.loans.repay(|ring| self.latest.get(&ring).map(|(_, root)| *root))?;
+        self.loans.repay(|ring| self.latest.get(&ring).map(|head| head.root))?;
         for ring in self.abandoned.extract_if(.., |ring| !self.loans.bind(*ring)) {
-            self.nodes.delete_all(ring)?;
+            self.nodes.delete_if_left(ring)?;
         }
         for (ring, written) in std::mem::take(&mut self.written) {
-            if let Some((_, root)) = self.latest.get(&ring).filter(|_| !self.loans.bind(ring)) {
+            if let Some(head) = self.latest.get(&ring).filter(|_| !self.loans.bind(ring)) {
                 let collector = self.collectors.entry(ring).or_default();
-                collector.step(&self.nodes, (ring, *root), written, self.grace)?;
+                collector.step(&self.nodes, (ring, head.root), written, self.grace)?;
             }
         }
         Ok(())

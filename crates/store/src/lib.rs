@@ -152,9 +152,18 @@ impl Store {
                 }
                 return;
             }
-            Write::Pin(ring, time, pinned) => return kept.with_pins(|pins| pins.pin(*ring, *time, pinned)),
+            Write::Pin(ring, time, pinned) => {
+                // A copy begins so, and counts on the nodes that it finds.
+                if part == Part::Tree {
+                    self.shared.nodes.keep(*ring);
+                }
+                return kept.with_pins(|pins| pins.pin(*ring, *time, pinned));
+            }
             Write::Unpin(ring, before) => return kept.with_pins(|pins| pins.release(*ring, *before)),
-            Write::Abandon(ring) => kept.with_pins(|pins| pins.release(*ring, Time(u64::MAX))),
+            Write::Abandon(ring) => {
+                self.shared.nodes.leave(*ring);
+                kept.with_pins(|pins| pins.release(*ring, Time(u64::MAX)));
+            }
             Write::Record(_) | Write::Mark | Write::Forget | Write::Shred | Write::Scrubbed(_) => {}
         }
         let weight = lane::weight(&write);
@@ -166,6 +175,7 @@ impl Store {
     }
 
     pub fn checkpoint(&self, part: Part, ticket: Ticket, snapshots: Vec<Snapshot>) {
+        snapshots.iter().for_each(|snapshot| self.shared.nodes.keep(snapshot.ring()));
         self.queue(part).push(Job::Checkpoint(ticket, snapshots), 0, true);
     }
 

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use keel_machine::{Disk, Kept, Lease, Leases, Recovered, Snapshot, Write};
 use keel_proof::content::ChunkId;
 use keel_proof::map::{MissingNode, Node, NodeSource};
-use keel_proof::{Blob, Directory, Hash, Height, RingId, Time, Verifier};
+use keel_proof::{Blob, Directory, Epoch, Hash, Height, RingId, Time, Verifier};
 use keel_store::log::{Files, Log, MemoryFiles};
 use keel_store::{Checkpoint, Pins};
 use parking_lot::Mutex;
@@ -49,7 +49,7 @@ struct Contents {
     unsynced_nodes: Vec<(RingId, Hash)>,
     checkpoints: BTreeMap<RingId, Checkpoint>,
     /// Of the checkpoints that verified at the last start, or were made since.
-    heights: BTreeMap<RingId, Height>,
+    heights: BTreeMap<RingId, (Epoch, Height)>,
     nearly_full: bool,
     scrubbed: Option<Blob>,
 }
@@ -99,8 +99,8 @@ impl SimulatedDisk {
         let stored = self.contents.lock().checkpoints.clone();
         let snapshots = Checkpoint::verify_all(stored, directory, verifier, |ring| self.nodes(ring));
         self.contents.lock().pins = Pins::default();
-        self.contents.lock().heights =
-            snapshots.iter().map(|it| (it.ring(), it.certificate.head.height)).collect();
+        let height = |it: &Snapshot| (it.ring(), (it.certificate.head.epoch, it.certificate.head.height));
+        self.contents.lock().heights = snapshots.iter().map(height).collect();
         let (log, records) = self.open_log();
         (log, Recovered { snapshots, records })
     }
@@ -171,14 +171,14 @@ impl SimulatedDisk {
             self.copy_borrowed_nodes(snapshot);
         }
         let contents = &mut *self.contents.lock();
-        if contents.heights.get(&ring) <= Some(&head.height) {
+        if contents.heights.get(&ring) <= Some(&(head.epoch, head.height)) {
             for node in snapshot.state.map().unflushed() {
                 node.mark_flushed();
                 contents.nodes.insert((ring, node.hash()), node);
             }
             contents.unsynced_nodes.clear();
             contents.checkpoints.insert(ring, Checkpoint::of(snapshot));
-            contents.heights.insert(ring, head.height);
+            contents.heights.insert(ring, (head.epoch, head.height));
         }
     }
 

@@ -144,6 +144,11 @@ impl Archive {
         Ok(self.table(number)?.labels)
     }
 
+    /// Takes back every [`Self::retire`].
+    pub fn reinstate(&self) {
+        self.segments.lock().values_mut().for_each(|segment| segment.is_retired = false);
+    }
+
     /// `None` if the node is damaged. Any other failure may pass, and is an error.
     pub fn read_at(&self, label: Label, number: u32) -> io::Result<Option<Node>> {
         let open = || File::open(self.path(number)).map(Arc::new);

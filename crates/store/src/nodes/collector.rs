@@ -6,7 +6,7 @@
 //! Nothing is recorded for this, so a crash loses nothing, and no node can be overlooked for ever.
 //!
 //! ⚠ A node that is younger than the root may belong to a later state, or to a copy under way. A segment that has
-//! one stays. An older node that the root lacks never returns.
+//! one stays. An older node that the root lacks never returns, unless a recovery goes back.
 
 use std::collections::VecDeque;
 use std::io;

@@ -4,7 +4,7 @@ mod archive;
 mod collector;
 mod segment;
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -40,6 +40,10 @@ pub struct Nodes {
     queued: Mutex<HashMap<Name, Blob>>,
     /// Where an offshoot finds the nodes that it has not copied yet: see [`crate::loans`].
     lenders: Mutex<HashMap<RingId, Vec<RingId>>>,
+    /// ⚠ Kept by the machines' own threads. A ring may be left by one part and copied again by another before
+    /// the first part's lane has got to it.
+    left: Mutex<HashSet<RingId>>,
+    deleting: Mutex<()>,
 }
 
 #[derive(Clone)]
@@ -70,7 +74,8 @@ impl Nodes {
         let archives =
             RwLock::new(device::numbers_in(&folder)?.into_iter().map(open).collect::<io::Result<_>>()?);
         let decoded = Cache::with_weighter((memory_bytes >> 11) as usize, memory_bytes, BySize);
-        Ok(Self { folder, files, archives, decoded, queued: Mutex::default(), lenders: Mutex::default() })
+        let (queued, lenders, left, deleting) = Default::default();
+        Ok(Self { folder, files, archives, decoded, queued, lenders, left, deleting })
     }
 
     pub fn source(self: &Arc<Self>, ring: RingId) -> Arc<dyn NodeSource> {
@@ -100,6 +105,7 @@ impl Nodes {
 
     /// Makes copied nodes readable until they are inserted.
     pub fn queue(&self, ring: RingId, nodes: &[(Hash, Blob)]) {
+        self.keep(ring);
         self.queued.lock().extend(nodes.iter().map(|(hash, bytes)| ((ring, *hash), bytes.clone())));
     }
 
@@ -127,9 +133,28 @@ impl Nodes {
         Ok(bytes)
     }
 
-    pub fn delete_all(&self, ring: RingId) -> io::Result<()> {
-        self.archive(ring).delete_all()?;
-        self.evict(ring, |_| true);
+    pub fn leave(&self, ring: RingId) {
+        self.left.lock().insert(ring);
+    }
+
+    /// Waits for a deletion that has begun, and calls off any other.
+    pub fn keep(&self, ring: RingId) {
+        let was_left = self.left.lock().remove(&ring);
+        if was_left {
+            drop(self.deleting.lock());
+        }
+    }
+
+    pub fn is_left(&self, ring: RingId) -> bool {
+        self.left.lock().contains(&ring)
+    }
+
+    pub fn delete_if_left(&self, ring: RingId) -> io::Result<()> {
+        let _deleting = self.deleting.lock();
+        if self.is_left(ring) {
+            self.archive(ring).delete_all()?;
+            self.evict(ring, |_| true);
+        }
         Ok(())
     }
 

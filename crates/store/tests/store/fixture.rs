@@ -27,6 +27,10 @@ fn voting(server: ServerId) -> SecretKey {
     SecretKey::from_seed(Hash::of("voting", &server).0)
 }
 
+fn administrator() -> SecretKey {
+    SecretKey::from_seed([1; 32])
+}
+
 impl Server {
     pub fn new(role: Role) -> Self {
         let member = |id: u16| {
@@ -36,7 +40,7 @@ impl Server {
         let founding = Founding {
             name: "test".into(),
             time: Time(0),
-            administrators: Administrators { keys: Default::default(), threshold: 1 },
+            administrators: Administrators { keys: [administrator().public()].into(), threshold: 1 },
             sites: Vec::new(),
             servers: Vec::new(),
             rings: vec![RingPlan { ring: RING, appointment: None, members: (0..4).map(member).collect() }],
@@ -63,6 +67,18 @@ impl Server {
 
     pub fn certify(&self, height: u64, state: &State) -> Snapshot {
         certify(self.directory.lineage(RING).unwrap(), height, state, None)
+    }
+
+    /// The lineage after a recovery that went on from this head.
+    pub fn recover(&self, last: &Snapshot) -> Lineage {
+        let mut lineage = last.lineage.clone();
+        let recovered_from = Some(last.certificate.head.hash());
+        let next = Committee { recovered_from, ..lineage.committee().successor(View(1)) };
+        let command = Command::Recover { last: last.certificate.head.clone().into(), next: next.into() };
+        let order = Order::new(self.directory.cluster, command).signed_by(&administrator());
+        let mandate = Mandate { charter: self.directory.founding.charter(), rotations: Vec::new(), order };
+        lineage.extend(&Verifier::default(), &[Succession::Recovery(mandate.into())]).unwrap();
+        lineage
     }
 }
 

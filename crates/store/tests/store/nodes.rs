@@ -3,12 +3,12 @@
 use std::fs;
 use std::time::Duration;
 
-use keel_machine::{Disk, Part, Write};
+use keel_machine::{Disk, Part, Ticket, Write};
 use keel_proof::map::each_hash;
 use keel_proof::state::State;
 use keel_proof::{Hash, Role};
 
-use crate::fixture::{RING, Running, Server, saved};
+use crate::fixture::{RING, Running, Server, certify, saved};
 use crate::{bytes_in, files_in, scribble};
 
 const FILES: u64 = 4000;
@@ -49,6 +49,66 @@ fn old_nodes_go_after_their_grace_and_live_ones_never() {
         assert!(roots[47..].iter().all(|root| size_of_state(&running, *root).is_some()));
         let live = size_of_state(&running, roots[49]).unwrap();
         assert_eq!(bytes_in(&server.path("nodes")) < 4 * live, collected);
+    }
+}
+
+#[test]
+fn dead_nodes_leave_a_cache_that_has_room_for_them() {
+    let mut server = Server::new(Role::Secondary);
+    server.config.node_grace = Duration::ZERO;
+    let running = server.start();
+    let roots = churn(&server, &running, 0..50);
+    assert!(size_of_state(&running, roots[5]).is_none() && size_of_state(&running, roots[49]).is_some());
+}
+
+#[test]
+fn a_recovery_that_goes_back_brings_dead_nodes_to_life() {
+    let server = server_with(Duration::ZERO);
+    let running = server.start();
+    let kept = saved(&State::empty(running.store.nodes(RING)), 0..FILES);
+    let last = server.certify(1, &kept);
+    running.checkpoint(last.clone());
+    // This retires the first nodes, which are due to go two checkpoints later.
+    let lost = saved(&saved(&kept, 0..FILES), 0..FILES);
+    running.checkpoint(server.certify(100, &lost));
+
+    // A copy finds every node on the disk, and so fetches none.
+    let (lineage, root) = (server.recover(&last), kept.root());
+    let copied = State::stored(root, running.store.nodes(RING));
+    (2..8).for_each(|height| running.checkpoint(certify(lineage.clone(), height, &copied, None)));
+    drop((running, kept, last, lost, copied));
+    let running = server.start();
+    assert_eq!(running.recovered.snapshots[0].state.root(), root);
+    assert!(size_of_state(&running, root).is_some());
+}
+
+#[test]
+fn a_ring_that_is_joined_again_at_once_is_not_deleted_for_having_been_left() {
+    // The ring's lane may get to the leaving in the middle of the copy, or after it.
+    for is_copied in [false, true] {
+        let server = Server::new(Role::Primary);
+        let running = server.start();
+        let rouse_the_lane = || {
+            running.store.checkpoint(Part::Ring, Ticket(1), Vec::new());
+            running.completions.recv().unwrap();
+        };
+        let old = saved(&State::empty(running.store.nodes(RING)), 0..FILES);
+        running.checkpoint(server.certify(1, &old));
+        running.store.write(Part::Ring, Write::Abandon(RING));
+
+        let theirs = saved(&old, 0..10);
+        let nodes = theirs.map().unflushed().iter().map(|node| (node.hash(), node.bytes().clone())).collect();
+        running.store.write(Part::Tree, Write::Nodes(RING, nodes));
+        let copied = server.certify(2, &State::stored(theirs.root(), running.store.nodes(RING)));
+        if !is_copied {
+            rouse_the_lane();
+        }
+        running.checkpoint(copied);
+        rouse_the_lane();
+        let root = theirs.root();
+        drop((running, old, theirs));
+        let running = server.start();
+        assert!(running.recovered.snapshots.len() == 1 && size_of_state(&running, root).is_some());
     }
 }
 

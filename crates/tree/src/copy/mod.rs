@@ -223,7 +223,7 @@ impl Transfer {
                 let head = &snapshot.certificate.head;
                 let (epoch, height) = self.floor;
                 // After a recovery that went back, serials are used a second time.
-                if snapshot.lineage.since(epoch).iter().any(|next| next.last_head().height < height) {
+                if snapshot.lineage.has_lost(epoch, height) {
                     self.base = None;
                 }
                 (self.floor, self.lineage) = (progress(head), snapshot.lineage.clone());
