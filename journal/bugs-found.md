@@ -393,3 +393,33 @@ profile before each request and writes it before each answer, with one write for
   Clients send that one member most of their copies: see [a-leader-must-earn-its-place.md](a-leader-must-earn-its-place.md).
 - **Test.** `beyond_a_ration_a_suspects_saves_go_to_one_witness_and_then_to_all_if_late` in `crates/client/tests/core/updates.rs`,
   and `under_overload_only_the_next_in_line_takes_copies` in `crates/ring/tests/member/watch.rs`.
+
+## A ring that was joined again at once lost its nodes
+
+- **Symptom.** Found by reading, and then shown by a test. A server left a ring and copied it again within ten seconds, and its
+  new checkpoint and all the ring's nodes were deleted.
+- **Cause.** Once the vote log had a thread of its own, a sync no longer woke the ring's lane. So the order to delete lay there
+  until the next checkpoint, and the copy, in another lane, overtook it. The simulated disk deletes at once, and could not show it.
+- **Fix.** Leaving is noted on the caller's thread, and a later copy or checkpoint calls the deletion off.
+- **Test.** `a_ring_that_is_joined_again_at_once_is_not_deleted_for_having_been_left` in `crates/store/tests/store/nodes.rs`.
+
+## After a recovery that went back, a checkpoint was confirmed and not stored
+
+- **Symptom.** Found by reading. A server whose checkpoint lay above a recovery's cut came back from a restart with the lost state.
+- **Cause.** Checkpoints were ordered by height alone. Behind that lay a second fault: the collector had retired nodes which the
+  lost state lacked, and which the recovered one needed.
+- **Fix.** They are ordered by epoch first. When a checkpoint's head turns out to be lost, the collector takes back what it retired.
+- **Test.** `a_recovery_that_goes_back_brings_dead_nodes_to_life`, in the same file.
+
+## The cache missed a chunk while it gave it a second chance
+
+- **Symptom.** `the_cache_is_bounded_and_keeps_what_is_read` failed once on a crowded machine. The test is unchanged.
+- **Cause.** A survivor's entry was removed before it was written again. **Fix.** The new entry replaces the old one.
+
+## One joiner's refusal ended a replacement, and a drained server was seated again
+
+- **Symptom.** In the independent check, `replace` ended on a liar's "is busy". And after a drain and a `replace`, `remove` found a seat.
+- **Cause.** The first refusal was an error. And a drained server, being empty, looked like the best place for a seat.
+- **Fix.** A joiner is asked again for five seconds, and then `replace` plans without it. A server that once had seats and has none
+  comes last, and the plan says so if it is needed all the same.
+- **Test.** `a_joiner_that_refuses_is_asked_again_for_a_while` and `a_drained_server_is_seated_again_only_if_no_other_can_be` in `crates/sim/tests/seats.rs`.

@@ -17,6 +17,9 @@ const POLL: Duration = Duration::from_millis(500);
 /// A member looks for what it lacks twice a minute.
 const SEARCH_PATIENCE: Duration = Duration::from_secs(120);
 
+/// A joiner that refuses its mandate is asked again for this long, since it may only be busy or behind.
+const REFUSAL_PATIENCE: Duration = Duration::from_secs(5);
+
 /// One joiner's, by its own word.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Progress {
@@ -112,7 +115,7 @@ impl<L: Line> Operator<L> {
         mut show: impl FnMut(&[Progress]),
     ) -> Result<(), Error> {
         let joiners = Vec::from_iter(BTreeSet::from_iter(goals.iter().flat_map(|goal| goal.joiners.clone())));
-        let (mut announced, mut lacking_since) = (BTreeMap::new(), None);
+        let (mut announced, mut refused_since, mut lacking_since) = (BTreeMap::new(), BTreeMap::new(), None);
         loop {
             let (survey, holdings) = join(self.survey(), self.holdings(&joiners)).await;
             let (mut all, mut reached) = (Vec::new(), true);
@@ -127,7 +130,8 @@ impl<L: Line> Operator<L> {
                     Progress { ring, server, stage, bytes }
                 });
                 let progress: Vec<_> = progress.collect();
-                reached &= self.urge(goal, surveyed, &progress).await?;
+                let urged = self.urge(goal, surveyed, &progress).await;
+                reached &= self.bear_with_refusal(urged, refused_since.entry(ring).or_default())?;
                 all.extend(progress);
             }
             show(&all);
@@ -161,6 +165,12 @@ impl<L: Line> Operator<L> {
         let (mandate, successions) = (mandate.clone(), ring.successions());
         self.instruct(&idle, &Instruction { ring: goal.ring, mandate, successions, prepared: None }).await?;
         Ok(false)
+    }
+
+    fn bear_with_refusal(&self, urged: Result<bool, Error>, since: &mut Option<Time>) -> Result<bool, Error> {
+        let (now, is_refused) = (self.line.now(), matches!(urged, Err(Error::Refused { .. })));
+        *since = since.or(Some(now)).filter(|_| is_refused);
+        if since.is_some_and(|since| now.since(since) < REFUSAL_PATIENCE) { Ok(false) } else { urged }
     }
 
     fn are_whole(&self, all: &[Progress], lacking_since: &mut Option<Time>) -> Result<bool, Error> {

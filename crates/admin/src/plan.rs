@@ -38,13 +38,17 @@ pub(crate) struct Planner<'a> {
     survey: &'a Survey,
     /// These are given no seat.
     barred: &'a [ServerId],
+    /// These are given one only if nobody else can take it.
+    spared: Vec<ServerId>,
     rings: BTreeMap<RingId, Vec<Sitter>>,
 }
 
 impl<L: Line> Operator<L> {
     /// Moves every seat of these servers, which may be running or gone. A seat stays at its site if it can.
+    /// A server that was drained comes last, as it may be about to be removed.
     pub fn plan_replacement(&self, survey: &Survey, leavers: &[ServerId]) -> Result<Vec<Move>, Error> {
         let mut planner = Planner::new(&self.directory, survey, leavers);
+        planner.spared.extend(survey.drained());
         for (&ring, surveyed) in &survey.rings {
             for leaver in surveyed.committee().members.iter().filter(|it| leavers.contains(&it.server)) {
                 if !surveyed.has_quorum(&[]) {
@@ -77,7 +81,7 @@ impl<L: Line> Operator<L> {
 impl<'a> Planner<'a> {
     pub fn new(directory: &'a Directory, survey: &'a Survey, barred: &'a [ServerId]) -> Self {
         let rings = survey.rings.iter().map(|(id, ring)| (*id, sitters_of(ring))).collect();
-        Self { directory, survey, barred, rings }
+        Self { directory, survey, barred, spared: Vec::new(), rings }
     }
 
     /// The home first.
@@ -108,6 +112,7 @@ impl<'a> Planner<'a> {
         let idle = |server: &Server| seats.get(&server.id).is_none_or(|it| it.activity == Activity::Retired);
         let joiner = self.available().filter(|server| !taken(server.site)).min_by_key(|server| {
             (
+                self.spared.contains(&server.id),
                 Some(server.site) != wanted,
                 self.distance(ring, server.site),
                 idle(server),

@@ -124,6 +124,21 @@ impl<L: Line> Operator<L> {
 }
 
 impl Survey {
+    /// The primaries that answered, once had a seat, and have none now.
+    pub fn drained(&self) -> Vec<ServerId> {
+        self.voting.keys().copied().filter(|server| self.is_drained(*server)).collect()
+    }
+
+    fn is_drained(&self, server: ServerId) -> bool {
+        let sits = |committee: &Committee| committee.member(server).is_ok();
+        let sat = |ring: &RingSurvey| {
+            (0..ring.committee().epoch.0)
+                .filter_map(|epoch| ring.lineage.committee_at(Epoch(epoch)))
+                .any(|it| sits(it))
+        };
+        !self.rings.values().any(|ring| sits(ring.committee())) && self.rings.values().any(sat)
+    }
+
     /// The other members of the ring whose doubt of this server is of some kind.
     pub fn doubters(&self, ring: &RingSurvey, server: ServerId, kind: fn(&Doubt) -> bool) -> Vec<ServerId> {
         let doubts = |member: &ServerId| {

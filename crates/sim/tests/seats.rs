@@ -13,7 +13,7 @@ use keel_proof::{Blob, Certificate, Claim, Condition, Document, Hash, Head, Outc
 use keel_proof::{Command, Order, Seal, ServerId, SiteId, VersionNumber};
 use keel_sim::{Ask, CallId, DAWN, Detail, Job, Node, Shape, Sim, Told, key};
 use keel_wire::Message;
-use keel_wire::reply::Reply;
+use keel_wire::reply::{Declined, Reply};
 use keel_wire::ring::{ToMember, ToRing};
 use keel_wire::tree::ToTree;
 
@@ -162,6 +162,45 @@ fn no_seat_is_taken_until_the_joiner_has_the_large_content() {
     sim.start(joiner);
     replace(&mut sim, servers([2]));
     assert!(sim.members(RING).contains(&joiner) && sim.holds_all(joiner));
+}
+
+#[test]
+fn a_drained_server_is_seated_again_only_if_no_other_can_be() {
+    let mut sim = cluster(1, [1, 2, 2]);
+    let (drained, [first, second]) = (ServerId(2), [1, 2].map(|nth| sim.shape.spare(nth)));
+    replace(&mut sim, vec![drained]);
+    replace(&mut sim, vec![first]);
+    assert!(sim.rings().iter().all(|ring| sim.members(*ring).contains(&second)));
+    replace(&mut sim, vec![first, second]);
+    assert!(sim.members(RING).contains(&drained));
+}
+
+#[test]
+fn a_joiner_that_refuses_is_asked_again_for_a_while() {
+    for (refusals, is_moved) in [(3, true), (usize::MAX, false)] {
+        let mut sim = cluster(1, [2]);
+        let (joiner, asked) = (sim.shape.spare(0), Rc::new(RefCell::new(Vec::new())));
+        let (noted, mut refused) = (Rc::clone(&asked), 0);
+        sim.lose(move |from, _, message| match message {
+            Message::Ring(ToRing::Obey(tag, _)) if refused < refusals => {
+                refused += 1;
+                noted.borrow_mut().push((from, *tag));
+                true
+            }
+            _ => false,
+        });
+        let job = begin_replacing(&mut sim, servers([2]));
+        let result = loop {
+            assert!(sim.now() < JOB);
+            for (to, tag) in asked.take() {
+                sim.forge(joiner, to, Message::Reply(tag, Reply::Declined(Declined::Busy)));
+            }
+            if let Some(result) = sim.finish(&job, Duration::from_millis(50)) {
+                break result;
+            }
+        };
+        assert!(matches!(result, Ok(()) | Err(JobError::Refused { .. })) && result.is_ok() == is_moved);
+    }
 }
 
 #[test]

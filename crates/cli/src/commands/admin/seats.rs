@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
-use keel_admin::{Error, Move, Progress, Stage};
-use keel_proof::Directory;
+use keel_admin::{Error, Move, Progress, Stage, Survey};
+use keel_proof::{Directory, ServerId};
 
 use super::console::Console;
 use super::words;
@@ -30,11 +30,26 @@ pub struct Rebalance {
 }
 
 pub async fn replace(console: &Console, args: &Replace) -> Result<()> {
-    let leavers = console.servers(&args.names)?;
-    let (mut survey, mut stuck) = (console.operator.survey().await, 0);
+    let (leavers, mut unwilling) = (console.servers(&args.names)?, Vec::new());
+    loop {
+        let mut survey = console.operator.survey().await;
+        survey.voting.retain(|server, _| !unwilling.contains(server));
+        let result = replace_by_plan(console, survey, &leavers).await;
+        match result.as_ref().err().and_then(|error| error.downcast_ref()) {
+            Some(refusal @ Error::Refused { server, .. }) => {
+                eprintln!("keel: {refusal}; planning again without it");
+                unwilling.extend(console.servers(std::slice::from_ref(server))?);
+            }
+            _ => return result,
+        }
+    }
+}
+
+async fn replace_by_plan(console: &Console, mut survey: Survey, leavers: &[ServerId]) -> Result<()> {
+    let (drained, mut stuck) = (survey.drained(), 0);
     // A ring that cannot move does not keep the others from it.
     let moves = loop {
-        match console.operator.plan_replacement(&survey, &leavers) {
+        match console.operator.plan_replacement(&survey, leavers) {
             Err(error @ (Error::NoJoiner { ring, .. } | Error::NoQuorum(ring))) => {
                 eprintln!("keel: {error}");
                 survey.rings.remove(&ring);
@@ -43,6 +58,9 @@ pub async fn replace(console: &Console, args: &Replace) -> Result<()> {
             planned => break planned?,
         }
     };
+    for name in joiners_among(console, &drained, &moves) {
+        say!("{name} was drained, but no other server can take these seats. Name it too to keep it empty.");
+    }
     if stuck == 0 || !moves.is_empty() {
         carry_out(console, &moves).await?;
     }
@@ -51,8 +69,18 @@ pub async fn replace(console: &Console, args: &Replace) -> Result<()> {
 }
 
 pub async fn rebalance(console: &Console, args: &Rebalance) -> Result<()> {
-    let barred = console.servers(&args.except)?;
-    carry_out(console, &console.operator.plan_rebalance(&console.operator.survey().await, &barred)).await
+    let (barred, survey) = (console.servers(&args.except)?, console.operator.survey().await);
+    let moves = console.operator.plan_rebalance(&survey, &barred);
+    for name in joiners_among(console, &survey.drained(), &moves) {
+        say!("{name} was drained, and gets seats again. `--except {name}` keeps it empty.");
+    }
+    carry_out(console, &moves).await
+}
+
+fn joiners_among(console: &Console, servers: &[ServerId], moves: &[Move]) -> Vec<String> {
+    let joins =
+        |server: &&ServerId| moves.iter().flat_map(|it| it.seating.joiners()).any(|it| it.server == **server);
+    servers.iter().filter(joins).map(|server| console.directory().server_name(*server)).collect()
 }
 
 pub async fn announce(console: &Console) -> Result<()> {
