@@ -53,11 +53,11 @@ column names any seeds that miss them.
 | starve | 88 | 338 | 354 | 297 | 0 of 6 | |
 | false busy | 136 | 330 | 1893 | 1659 | 6 of 6, within 1149 | |
 | lie | 122 | 304 | 1268 | 646 | 6 of 6, within 528 | |
-| replay old | 114 | 303 | 1937 | 1772 | 6 of 6, within 1755 | |
+| replay old | 114 | 304 | 1936 | 1772 | 6 of 6, within 1755 | |
 | followers lie | 74 | 307 | 501 | 297 | 0 of 6 | |
 | followers replay | 74 | 308 | 309 | 297 | 0 of 6 | |
 | leader killed | 189 | 403 | 795 | 559 | 6 of 6, within 627 | |
-| leader paused | 253 | 438 | 794 | 466 | 6 of 6, within 627 | |
+| leader paused | 232 | 417 | 794 | 466 | 6 of 6, within 627 | |
 | site lost + liar | 166 | 323 | 1119 | 497 | 6 of 6, within 608 | |
 | leader wiped + liar | 270 | 488 | 817 | 592 | 6 of 6, within 608 | |
 | next wiped + lying leader | 111 | 299 | 1170 | 1014 | 6 of 6, within 985 | |
@@ -130,7 +130,8 @@ The rows for separate machines are from different clusters and include other wor
 
 **Going home too soon.** With `lost-leaders.toml` each leader was replaced in 0.6 s, and yet the ring stalled for 2 s, later. A member
 that was paused or restarted says that it is fit while it is still working through what it missed. It was given its ring back, failed,
-and was followed by another like it. Members now compare its pulses with their own height, and prefer those that keep up.
+and was followed by another like it. Members now compare its pulses with their own height, and prefer those that keep up. That has a
+simulated test, and has not yet run on separate machines.
 
 **The opponent had to improve.** Complaints now come later, so it overshot and was deposed in 4 seeds of 6, which flatters us. It now
 takes a relayed request as a warning, and is deposed in 1.
@@ -148,6 +149,8 @@ about half in the kernel, waking threads. We left the pulses alone, since they a
 - Two silent liars in a row at the farthest homes make a save wait 1.9 s, which leaves little room under the bar of 2.
 - Each client is sat on once before it knows, and again if the witness is an accomplice or the leader passes its test on purpose.
   No attack of ours does the last two.
+- A member that stalls for 200 ms starts its clocks afresh. On a machine so starved that echoes ran a second late, a dead leader
+  was replaced only after 6 s.
 - A leader whose pulses stop for 350 ms is taken for dead. A server that is starved of cores for that long still loses its rings.
 - In a crowded ring only the guaranteed share is timed: two requests for each user, and 64 in all. A leader can tell which those
   are, and could delay the rest. We chose that over letting any writer depose it.
