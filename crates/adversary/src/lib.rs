@@ -41,6 +41,8 @@ pub enum Attack {
     FalseBusy,
     /// Answers clients promptly, and feeds other servers this late.
     SlowFeed { delay: Duration },
+    /// Does all else promptly, and passes uploads on to other members this late.
+    SlowRelay { delay: Duration },
     /// Changes a byte of some messages, for decoders and checks that no other attack reaches.
     Mutate,
 }

@@ -324,3 +324,13 @@ fn small_content_goes_past_a_full_leader_and_is_declined_once_all_are_full() {
     );
     assert_eq!(sim.check(), Ok(()));
 }
+
+#[test]
+fn relays_that_are_slow_but_never_silent_are_gone_round() {
+    let mut sim = cluster(Shape::tolerating(2));
+    let healthy = save(&mut sim, &noise(0, MANY_CHUNKS));
+    sim.attack(&[ServerId(0), ServerId(2)], Attack::SlowRelay { delay: Duration::from_millis(1500) });
+    let times = [1, 2, 3].map(|seed| save(&mut sim, &noise(seed, MANY_CHUNKS)));
+    assert!(times[0] > 2 * healthy && times[2] < healthy * 3 / 2, "{healthy:?}, then {times:?}");
+    assert_eq!(sim.check(), Ok(()));
+}

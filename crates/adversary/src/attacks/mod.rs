@@ -9,6 +9,7 @@ mod replay_old;
 mod slow_leader;
 mod withhold;
 
+use keel_machine::Part;
 use keel_proof::RingId;
 use keel_wire::Message;
 use keel_wire::ring::{ToMember, ToRing, Update};
@@ -22,7 +23,8 @@ pub(crate) fn tactic(attack: Attack) -> Box<dyn Tactic> {
         Attack::Censor => Box::<withhold::Censor>::default(),
         Attack::Starve => Box::new(withhold::Starve),
         Attack::FalseBusy => Box::new(withhold::FalseBusy),
-        Attack::SlowFeed { delay } => Box::new(withhold::SlowFeed::new(delay)),
+        Attack::SlowFeed { delay } => Box::new(withhold::Slow::new(Part::Tree, delay)),
+        Attack::SlowRelay { delay } => Box::new(withhold::Slow::new(Part::Depot, delay)),
         Attack::SlowLeader { delay } => Box::new(slow_leader::SlowLeader::new(delay)),
         Attack::Lie => Box::<lie::Lie>::default(),
         Attack::Mutate => Box::new(mutate::Mutate),

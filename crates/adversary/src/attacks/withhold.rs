@@ -80,25 +80,29 @@ impl Tactic for FalseBusy {
     }
 }
 
-pub(super) struct SlowFeed(Held);
+/// Delays what one part sends to other servers.
+pub(super) struct Slow {
+    part: Part,
+    held: Held,
+}
 
-impl SlowFeed {
-    pub fn new(delay: Duration) -> Self {
-        Self(Held::new(delay))
+impl Slow {
+    pub fn new(part: Part, delay: Duration) -> Self {
+        Self { part, held: Held::new(delay) }
     }
 }
 
-impl Tactic for SlowFeed {
+impl Tactic for Slow {
     fn outgoing(&mut self, scene: &mut Scene, to: Peer, message: Message) -> Option<Message> {
-        let feeds = scene.insider.part == Part::Tree && matches!(to, Peer::Server(_));
-        if feeds { self.0.hold(scene, to, message) } else { Some(message) }
+        let feeds = scene.insider.part == self.part && matches!(to, Peer::Server(_));
+        if feeds { self.held.hold(scene, to, message) } else { Some(message) }
     }
 
     fn release(&mut self, scene: &mut Scene, everything: bool) {
-        self.0.release(scene, everything);
+        self.held.release(scene, everything);
     }
 
     fn deadline(&self) -> Option<Instant> {
-        self.0.deadline()
+        self.held.deadline()
     }
 }

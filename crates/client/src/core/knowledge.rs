@@ -10,7 +10,7 @@ use keel_proof::catalog::Announcement;
 use keel_proof::{Certificate, Committee, Directory, Epoch, Hash, Invalid, Key, Lineage, RingId};
 use keel_proof::{Cut, ProjectId, ServerId, SiteId, Succession, Verified, Verifier, View};
 
-use super::content::PoorRelays;
+use super::content::{Detours, PoorRelays};
 use super::gate::Gate;
 use super::probation::Probation;
 use super::route::Route;
@@ -38,6 +38,7 @@ pub struct Knowledge {
     pub(crate) suspicion: Suspicion,
     pub(super) hedges: Hedges,
     pub(crate) poor_relays: PoorRelays,
+    pub(crate) detours: BTreeMap<RingId, Detours>,
     /// The rings whose gates may have someone to admit.
     pub(super) stirred: Vec<RingId>,
 }
@@ -81,6 +82,7 @@ impl Knowledge {
             suspicion: Suspicion::new(),
             hedges: Hedges::default(),
             poor_relays: PoorRelays::default(),
+            detours: BTreeMap::new(),
             stirred: Vec::new(),
         };
         knowledge.amend(directory);

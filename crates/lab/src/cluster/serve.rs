@@ -25,7 +25,7 @@ use crate::wan::{self, Builtin};
 
 const SAMPLE_US: i64 = SECOND / 2;
 
-/// For a `slow_feed` that names no delay.
+/// For a `slow_feed` or a `slow_relay` that names no delay.
 const SLOW_FEED: Duration = Duration::from_secs(2);
 
 /// The lab's part of the process.
@@ -159,6 +159,7 @@ fn attack(fault: &Binding) -> Attack {
         FaultKind::Starve => Attack::Starve,
         FaultKind::FalseBusy => Attack::FalseBusy,
         FaultKind::SlowFeed => Attack::SlowFeed { delay: delay.unwrap_or(SLOW_FEED) },
+        FaultKind::SlowRelay => Attack::SlowRelay { delay: delay.unwrap_or(SLOW_FEED) },
         kind => unreachable!("{kind} is no attack"),
     }
 }

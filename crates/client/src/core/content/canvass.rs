@@ -116,11 +116,13 @@ fn plan(turn: &mut Turn, shape: Shape, committee: &Committee, passed_over: impl 
     let is_fit = |turn: &Turn, server| {
         turn.knowledge.is_usable(now, server)
             && !turn.knowledge.poor_relays.contains(now, server)
+            && !turn.knowledge.detours.get(&committee.ring).is_some_and(|it| it.avoids(now, server))
             && !passed_over(server)
     };
     // Or the nearest member would be the entry whatever it did, and could get the rest blamed for ever.
     if !committee.servers().any(|server| is_fit(turn, server)) {
         turn.knowledge.poor_relays.forgive(committee);
+        turn.knowledge.detours.remove(&committee.ring);
     }
     let delay = |from, to| turn.knowledge.directory().delay(from, to);
     Way::plan(shape, committee, turn.knowledge.site(), delay, |server| is_fit(turn, server))

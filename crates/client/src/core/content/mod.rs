@@ -7,6 +7,7 @@
 
 mod canvass;
 mod claim;
+mod detours;
 mod fetch;
 mod relays;
 mod save;
@@ -14,6 +15,7 @@ mod stock;
 mod window;
 
 pub(super) use claim::Claim;
+pub(super) use detours::Detours;
 pub(super) use fetch::Fetch;
 pub(super) use relays::PoorRelays;
 pub(super) use save::Save;

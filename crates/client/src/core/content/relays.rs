@@ -9,6 +9,8 @@ use keel_machine::Instant;
 use keel_proof::{Committee, Member, ServerId, SiteId};
 use keel_wire::depot::Relay;
 
+use super::detours::Hop;
+
 const PASSED_OVER_FOR: Duration = Duration::from_secs(20);
 
 #[derive(Clone, Copy, Debug)]
@@ -70,6 +72,16 @@ impl Way {
 
     pub fn source_of(&self, server: ServerId) -> Option<ServerId> {
         self.relays.iter().find(|relay| relay.to == server).map(|relay| relay.from)
+    }
+
+    /// The hop that took longest on the way to `last`, by the time that the chunk took to reach each member.
+    pub fn slowest_hop(&self, last: ServerId, reached: impl Fn(ServerId) -> Duration) -> Hop {
+        let hops =
+            std::iter::successors(Some(last), |to| self.source_of(*to)).map(|to| match self.source_of(to) {
+                Some(from) => (reached(to).saturating_sub(reached(from)), vec![from, to]),
+                None => (reached(to), vec![to]),
+            });
+        hops.max().expect("there is a hop to every member").1
     }
 
     /// Who may be to blame, when the members that are not `prompt` were late. The entry member is

@@ -4,7 +4,7 @@
 //! an edited file sends only what is new. The others are then told where to pull it from. The bytes are
 //! kept until 2f+1 members say that they hold them, since any f may have thrown them away.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use keel_machine::Instant;
@@ -14,6 +14,7 @@ use keel_wire::depot;
 use keel_wire::reply::{Declined, Reply};
 
 use super::canvass::Canvass;
+use super::detours::Passage;
 use super::relays::Shape;
 use crate::Error;
 use crate::core::errand::{Errand, Step, Turn};
@@ -29,7 +30,9 @@ pub(crate) struct Stock {
     canvass: Canvass,
     chunk: Chunk,
     stage: Stage,
-    holders: BTreeSet<ServerId>,
+    began: Instant,
+    /// With when each said so.
+    holders: BTreeMap<ServerId, Instant>,
     /// Those that could not take it when it began to spread, and will not fetch it unless asked again.
     behind: BTreeSet<ServerId>,
     /// Whether this round will have waited in vain for the bytes to move, and how many have.
@@ -47,8 +50,8 @@ enum Stage {
 impl Stock {
     pub fn new(turn: &mut Turn, session: Session, key: &Key, chunk: Chunk) -> Result<Self, Error> {
         let canvass = Canvass::new(turn, session, key, Shape::Chain)?;
-        let (holders, behind) = Default::default();
-        Ok(Self { canvass, chunk, stage: Stage::Offered, holders, behind, waiting: false, overdue: 0 })
+        let ((holders, behind), began) = (Default::default(), turn.now.instant);
+        Ok(Self { canvass, chunk, stage: Stage::Offered, began, holders, behind, waiting: false, overdue: 0 })
     }
 
     fn offer(&self, turn: &mut Turn, to: ServerId) {
@@ -57,16 +60,19 @@ impl Stock {
     }
 
     fn offer_to_the_rest(&self, turn: &mut Turn) {
-        let rest = self.canvass.way.relays.iter().filter(|relay| !self.holders.contains(&relay.to));
+        let rest = self.canvass.way.relays.iter().filter(|relay| !self.holders.contains_key(&relay.to));
         rest.for_each(|relay| self.offer(turn, relay.to));
     }
 
     fn on_stock(&mut self, turn: &mut Turn, from: ServerId, held: bool) -> Step {
         if held {
-            self.holders.insert(from);
+            self.holders.entry(from).or_insert(turn.now.instant);
         }
         let committee = &self.canvass.committee;
-        if committee.servers().filter(|server| self.holders.contains(server)).count() >= committee.quorum() {
+        if committee.servers().filter(|server| self.holders.contains_key(server)).count()
+            >= committee.quorum()
+        {
+            self.note_passage(turn, from);
             return Some(Ok(Done::Stocked));
         }
         if from != self.canvass.way.entry {
@@ -94,10 +100,21 @@ impl Stock {
         None
     }
 
+    /// A chunk that needed more rounds has had its relays blamed already.
+    fn note_passage(&self, turn: &mut Turn, last: ServerId) {
+        let (Canvass { committee, way, rounds: 1, .. }, now) = (&self.canvass, turn.now.instant) else {
+            return;
+        };
+        let reached = |server| self.holders.get(&server).unwrap_or(&now).since(self.began);
+        let (bytes, slowest) = (self.chunk.bytes.len() as u64, way.slowest_hop(last, reached));
+        let detours = turn.knowledge.detours.entry(committee.ring).or_default();
+        detours.note(now, committee.faults(), Passage { began: self.began, bytes, slowest });
+    }
+
     /// Whether too many members are down or behind for this round to reach a quorum.
     fn cannot_spread(&self, turn: &Turn) -> bool {
         let committee = &self.canvass.committee;
-        let lacking = committee.servers().filter(|server| !self.holders.contains(server));
+        let lacking = committee.servers().filter(|server| !self.holders.contains_key(server));
         let absent = lacking.filter(|server| self.behind.contains(server) || turn.knowledge.is_down(*server));
         self.stage == Stage::Spreading && absent.count() > committee.faults()
     }
@@ -111,11 +128,11 @@ impl Stock {
 impl Errand for Stock {
     fn advance(&mut self, turn: &mut Turn) -> Step {
         if self.canvass.rounds > 0 && !self.canvass.is_outdated(turn) {
-            self.canvass.blame(turn, |server| self.holders.contains(&server));
+            self.canvass.blame(turn, |server| self.holders.contains_key(&server));
         }
         self.overdue += u32::from(std::mem::take(&mut self.waiting));
         // Whoever says that they hold it has had the chance to pass it on.
-        self.canvass.next_round(turn, |server| self.holders.contains(&server));
+        self.canvass.next_round(turn, |server| self.holders.contains_key(&server));
         self.stage = Stage::Offered;
         self.offer(turn, self.canvass.way.entry);
         if self.canvass.rounds > 1 {
@@ -153,6 +170,6 @@ impl Errand for Stock {
     }
 
     fn give_up(&mut self, turn: &mut Turn) -> Error {
-        self.canvass.failure(turn, |server| self.holders.contains(&server))
+        self.canvass.failure(turn, |server| self.holders.contains_key(&server))
     }
 }

@@ -12,7 +12,7 @@ const FIRST: u64 = 8 * MIB;
 const WIDEST: u64 = 80 * MIB;
 
 /// A chunk that takes longer than this was mostly queueing.
-const PROMPT: Duration = Duration::from_millis(1500);
+pub(super) const PROMPT: Duration = Duration::from_millis(1500);
 
 /// A chunk that takes less than this came from nearby. More at a time would only overflow the processor's caches.
 const NEAR: Duration = Duration::from_millis(25);

@@ -122,6 +122,7 @@ pub enum FaultKind {
     Starve,
     FalseBusy,
     SlowFeed,
+    SlowRelay,
 }
 
 /// A whole site, or servers of one role, which a site narrows.

@@ -75,8 +75,12 @@ impl Fault {
         require(target.site.is_some() || target.role.is_some(), "target", "needs a site or a role")?;
         require(target.count != Some(0), "target.count", "must be above 0")?;
         site(target.site.as_ref(), "target.site", topology)?;
-        let delays = matches!(self.kind, FaultKind::SlowLeader | FaultKind::SlowFeed);
-        require(delays || self.delay_ms.is_none(), "delay_ms", "is for slow_leader and slow_feed only")?;
+        let delays = matches!(self.kind, FaultKind::SlowLeader | FaultKind::SlowFeed | FaultKind::SlowRelay);
+        require(
+            delays || self.delay_ms.is_none(),
+            "delay_ms",
+            "is for slow_leader, slow_feed and slow_relay only",
+        )?;
         not_negative(self.delay_ms.unwrap_or_default(), "delay_ms")
     }
 }
