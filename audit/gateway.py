@@ -51,6 +51,10 @@ class Gateway:
         self.process.communicate()
         self.lives += 1
 
+    def restart(self):
+        self.kill()
+        self.start()
+
     def after_attempt(self, attempts, **_):
         """To lose a reply, it has the SDK try again after a pause, in which others may write."""
         self.call.attempts = attempts
@@ -174,8 +178,20 @@ def work(client, buckets, dice, until):
         time.sleep(dice.uniform(0, 0.4))
 
 
+def take_turns(client, buckets, dice, until):
+    """A gateway and commands share one profile, so each must show all that the other, or an earlier gateway, has."""
+    user, gateway = client.user, client.gateway
+    writers, readers = [client.put, client.put, user.update], [client.get, lambda file: user.read(file, gateway.stale)]
+    while time.monotonic() < until:
+        file = dice.choice(buckets), dice.choice(PATHS)
+        dice.choice(writers)(file, dice.randbytes(40))
+        if dice.random() < 0.6:
+            gateway.restart()
+        for read in dice.sample(readers, 2):
+            read(file)
+
+
 def harass(gateway, dice, until):
     while time.monotonic() + (pause := dice.uniform(5, 15)) < until:
         time.sleep(pause)
-        gateway.kill()
-        gateway.start()
+        gateway.restart()

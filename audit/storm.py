@@ -24,7 +24,7 @@ from pathlib import Path
 
 import orders
 import record
-from run import HERE, LYING_CACHES, SITES, WORKLOADS, primary
+from run import HERE, LYING_CACHES, SITES, WORKLOADS, fault, primary
 
 PROJECTS = {**record.PROJECTS, "audit-counted": 2, "audit-aged": 2}  # With their f. S3 keeps to the first two.
 HOME, LOST, DRAINED, LIAR = "boston", "hamburg", "boston-p0", "miami"
@@ -41,6 +41,7 @@ LIARS = [
     *primary("lie", LIAR, LOSS_S + 20),
     *primary("lie", "singapore", 1, LOSS_S - 5),
     *LYING_CACHES,
+    *fault("replay_old", 1, role="secondary", site="tokyo", count=2),  # Put users there: all their caches tempt them backward.
 ]
 
 
@@ -113,7 +114,7 @@ class Desk(Storm):
 
         until = self.monotonic(END_S - 5)
         with ThreadPoolExecutor(32) as pool:
-            ann, bob, fresh, stale, tools = pool.map(self.user, ["ann", "bob", "fresh", "stale", "tools"])
+            ann, bob, fresh, stale, both, tools = pool.map(self.user, ["ann", "bob", "fresh", "stale", "both", "tools"])
             gateways = {fresh: None, stale: 3600, tools: None}
             gateways = {user: gateway.Gateway(user.profile, max_stale) for user, max_stale in gateways.items()}
             jobs = [pool.submit(folders.work, tools, gateways[tools], self.dice(), until)]
@@ -124,6 +125,9 @@ class Desk(Storm):
                 client = gateway.Client(user, gateways[user])
                 jobs.append(pool.submit(gateway.work, client, list(record.PROJECTS), self.dice(), until))
             jobs += [pool.submit(gateway.harass, it, self.dice(), until) for it in gateways.values()]
+            gateways[both] = gateway.Gateway(both.profile, 3600)
+            client = gateway.Client(both, gateways[both])
+            jobs.append(pool.submit(gateway.take_turns, client, list(record.PROJECTS), self.dice(), until))
             jobs += self.operate(pool, until) if operates else []
             copied, *_ = [job.result() for job in jobs]
             self.reach(AUDIT_S)
