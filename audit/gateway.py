@@ -191,6 +191,15 @@ def take_turns(client, buckets, dice, until):
             read(file)
 
 
+def relay(client, buckets, dice, until):
+    """Each gateway saves once, and the next reads that back. A split parts these first files from a bucket's settings."""
+    while time.monotonic() < until:
+        file = dice.choice(buckets), dice.choice(PATHS[:2])
+        client.put(file, dice.randbytes(40))
+        client.gateway.restart()
+        client.get(file)
+
+
 def harass(gateway, dice, until):
     while time.monotonic() + (pause := dice.uniform(5, 15)) < until:
         time.sleep(pause)

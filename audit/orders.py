@@ -19,6 +19,7 @@ NOTES = "audit-notes"
 TOPOLOGY = Path(__file__).resolve().parent.parent / "lab" / "tidewater.toml"
 SERVER_FILES = ["founding.keel", "server.toml"]
 TRIES, PATIENCE_S = 8, 90
+NOTICE_S = 15  # `keel status` calls a ring stopped only once its head is some seconds old.
 NOT_SAVING, NEEDS_ATTENTION = 5, 8
 
 
@@ -124,7 +125,9 @@ class Operator:
 
     def mend(self, site, liar, lost_us):
         """The runbook, for a site that is gone while a liar withholds its votes."""
-        if self.status()[0] == NOT_SAVING:
+        while not (stopped := self.status()[0] == NOT_SAVING) and now_us() < lost_us + NOTICE_S * 1e6:
+            time.sleep(0.5)
+        if stopped:
             self.order("admin", "recover", "--lost", f"{site},{liar}", no_quorum_since_us=lost_us)
         self.order("admin", "replace", site)
 

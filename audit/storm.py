@@ -114,7 +114,8 @@ class Desk(Storm):
 
         until = self.monotonic(END_S - 5)
         with ThreadPoolExecutor(32) as pool:
-            ann, bob, fresh, stale, both, tools = pool.map(self.user, ["ann", "bob", "fresh", "stale", "both", "tools"])
+            names = ["ann", "bob", "fresh", "stale", "both", "brief", "tools"]
+            ann, bob, fresh, stale, both, brief, tools = pool.map(self.user, names)
             gateways = {fresh: None, stale: 3600, tools: None}
             gateways = {user: gateway.Gateway(user.profile, max_stale) for user, max_stale in gateways.items()}
             jobs = [pool.submit(folders.work, tools, gateways[tools], self.dice(), until)]
@@ -125,9 +126,9 @@ class Desk(Storm):
                 client = gateway.Client(user, gateways[user])
                 jobs.append(pool.submit(gateway.work, client, list(record.PROJECTS), self.dice(), until))
             jobs += [pool.submit(gateway.harass, it, self.dice(), until) for it in gateways.values()]
-            gateways[both] = gateway.Gateway(both.profile, 3600)
-            client = gateway.Client(both, gateways[both])
-            jobs.append(pool.submit(gateway.take_turns, client, list(record.PROJECTS), self.dice(), until))
+            for user, job in [(both, gateway.take_turns), (brief, gateway.relay)]:
+                gateways[user] = gateway.Gateway(user.profile, 3600)
+                jobs.append(pool.submit(job, gateway.Client(user, gateways[user]), list(record.PROJECTS), self.dice(), until))
             jobs += self.operate(pool, until) if operates else []
             copied, *_ = [job.result() for job in jobs]
             self.reach(AUDIT_S)
