@@ -21,8 +21,21 @@ recovery that went back, there is no such root and everything is walked. The fir
 synced. The copy now writes it again, and the disk drops the duplicate.
 
 Nodes come from one source, which pins its state. Content needs no pin, so it comes from the three nearest members at
-once. A source gives at most 64 MB/s to all its copiers together. That figure is a guess at what leaves saves unharmed, and
-will be too low for a fast disk on a fast link.
+once. A source gives secondaries at most 64 MB/s together, and primaries 512. Both figures are guesses.
+
+## Copies that take hours
+
+Three things were changed for large rings (3ae3ca2). They were found by reading the code; the old way was not timed.
+
+- **Nodes first, then content.** The descent used to wait for the content of each leaf, but a source keeps an old state's nodes for two minutes at
+  most. A longer copy of a busy ring would have lost its source, and begun again, for ever.
+- **A later round skips the versions that are older than the round before.** A changed leaf has about eight, and each was read from our disk again.
+- **The window follows the delay.** It was 4 MiB a ring, or 80 MB/s over 50 ms. A fixed wide one would time out on a slow link. It now
+  widens until answers are 120 ms late, from 2 to 64 MiB. [docs/scaling.md](../docs/scaling.md) has the rate.
+
+**Another wrong guess:** that the second descent could stop at any stored node as old as our root. The first descent may just have stored it, if
+we held it in memory only, and then its content need not be durable. `a_wiped_member_copies_the_state_and_all_content_across_a_handover`
+failed at once. Fetching such a node now lowers the serial that we trust.
 
 ## Measured
 

@@ -65,7 +65,7 @@ on that very chunk, and the version expires first, that upload fails and saves n
 
 ## How a pack shrinks
 
-A hole frees only whole blocks, so it does nothing for a chunk of 1 KiB. A pack is rewritten once a quarter of it is waste.
+A hole frees only whole blocks, so it does nothing for a chunk of 1 KiB. A pack is rewritten once a third of it is waste.
 It is walked from label to label. Searching it for chunks, as a restart does with a pack's tail, could mistake a user's file
 that holds a pack for the real thing, and skip a live chunk. If anything but a label or a hole turns up, the pack stays.
 
@@ -97,11 +97,20 @@ the other two nothing failed. **With the newer store, memory was not flat within
 of 192 MiB, and stays there after it is dead until it is pushed out. That would explain it, and with smaller caches the growth was slower.
 But no run was long enough to see it stop.
 
+## Keeping up
+
+A census went at 1,700 versions a second, and packs were scanned at 20 MiB/s, which frees 5. Peak load drops more than either. A faster fixed
+pace would be wasted on most rings, so a pass now earns 16 steps for each update that its ring certifies (771fb51). Rewriting is paced by
+what it copies, so it frees more when it falls behind and finds emptier packs.
+
+`400000 3 5000 7` wrote 6 GiB over 1,171 MiB of live files. A crowded machine made 3,400 overwrites a second of the 5,000 offered, and none failed.
+From the second minute to the tenth the largest member's packs stayed between 1,691 and 2,178 MiB. With the map, the index and the log, its folder was
+at most 2.5 times the live data, so files this small, replaced this fast, miss the bar of twice.
+
 ## What it does not do
 
 - A large file stays for five minutes after its save. A project that rewrites all its data faster than that takes over twice its size.
 - A member that restarts between a save and filling it in, or that mends a chunk, keeps those chunks for the upload's 48 hours.
-- A census is paced at about 1,700 versions a second. A server that drops more than that for long falls behind. It was not tried at peak load.
 - An open pack is not rewritten, so up to 128 MiB of waste waits for each part. That shows with little live data: the third
   run ended with 160 MiB of packs for 47 MiB.
 - A download of a version that expires meanwhile may fail. It never gives wrong bytes.

@@ -31,6 +31,8 @@ The targets hold at 100,000 files, except for an update alone in its batch. At a
 
 ## Deleting nodes without counting references
 
+The disk no longer keeps lists of what to delete, but [its collector](the-map-on-disk.md) rests on the same serials.
+
 Nodes are stored by hash. If two live nodes could be equal, or a dropped one could return (grant a right,
 then take it away), then deleting "what the new root lacks" would lose data. Reference counts would cost a
 write for every child of every new node. Instead each node carries a serial number, one more than the last

@@ -32,6 +32,8 @@ sectors and names. It found nothing, and the simulator runs the same code under 
 
 ## Checkpoints made votes wait
 
+This section and the next are about nodes kept in fjall. They have [files of their own](the-map-on-disk.md) now.
+
 `cargo run --release -p keel-store --example peak -- 8` gives eight stores on one disk the work of peak load:
 500 syncs and 4,500 saves of 7 kB a second each, and a checkpoint every 5 s, all at the same moment. The disk
 and the cores were shared with heavy builds and test clusters, so the runs differ widely. All are here.

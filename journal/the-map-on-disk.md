@@ -1,0 +1,52 @@
+# The map on disk
+
+The map's nodes were values in fjall, by hash. Each checkpoint wrote its new nodes, and a list of those that it had replaced, to be
+deleted two minutes later. Nobody had tried that past 100,000 files.
+
+## What broke
+
+We preloaded one ring with tiny files (f542560), and read each primary's bytes written from the kernel. The machine was crowded, so only
+the counts mean anything. We stopped at 1.8 million.
+
+| bytes written for each save, everything included | in fjall (f542560) | in segments (6f67675 and later) |
+|---|---|---|
+| on the way to 1.1 million files | 5.3 kB | 2.5 kB |
+| 1.2 to 1.8 million | 9.0 kB | |
+| 3 to 4 million | | 3.1 kB |
+| 8.3 to 9.8 million | | 3.3 kB |
+
+A save replaces 2 to 3 kB of nodes, so most of the 9 kB was the tree of keys and its value files being rewritten. Hashes are random,
+and every compaction overlaps everything. The lists leaked too: a checkpoint that differed in over 200,000 nodes made none, and nothing
+listed what the middle rounds of a copy had fetched.
+
+## The options
+
+Only the last was built.
+
+| | why not |
+|---|---|
+| our own files, with the places in fjall | an insert and a delete for each node, at random keys, which is much of the cost |
+| key nodes by serial, so that keys come in order | a parent must then name its children's serials, and every proof grows |
+| keep a child's place in its parent | moving a node rewrites its path, and a copy asks for nodes by hash alone |
+| **append-only segments, with every place in memory** | memory and the time to start grow with the files |
+
+We accept that last cost, against our own rule. A place is 20 bytes in a B-tree, so we expect about 100 MB for ten million files, dead
+nodes included. A ring that is ten times that should have been split. A start reads a table for each segment, and no nodes.
+
+## Collecting without lists
+
+Each time a ring's files have grown by a quarter, we walk the branches of its checkpoint, which names every leaf without reading it.
+A segment under 40% live is copied out, and deleted after the grace. Nothing is recorded, so nothing can leak, and a crash only repeats work.
+A copy under way is safe because its nodes are younger than our root. A test caught the first draft counting those as settled, which put
+off the next round until the ring had grown again.
+
+## What we got wrong
+
+- **That this would cut the writes at peak.** With `peak.toml`'s updates alone, in a cluster's first minute, checkpoints and compaction wrote
+  17.5 kB an update over all 24 servers before, and 13.8 after: 1.15 kB on each member. fjall had hardly begun to compact by then. The writes are now
+  synced in pieces of 512 KiB, 25 ms apart. We did not measure what that does for votes.
+- **That gentle writes are free.** The collector ran between checkpoints, at its own slow pace. At 15,000 saves a second and ten million files a
+  primary reached 2.8 GiB, and we think that the nodes waiting for the next checkpoint were most of it. Each now has 2 s, and 40,000 updates
+  cut a period short (b9f9cd3). A run to three million then peaked at 1.45 GiB, against 1.2 before, though it also ran 40% faster. So the cause is not proven.
+- **That one read for each cold node is cheap enough.** It is while the kernel has the files. Without that, three million files did not carry
+  5,000 updates a second. [docs/scaling.md](../docs/scaling.md) has the figures, and this is still open.
