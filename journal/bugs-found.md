@@ -142,7 +142,7 @@ The storms had missed all of them, since no planned attack sends just these mess
   certificate.
 - **Fix.** Members take stock again when someone leaves, and say so in their pulses. A leaver deletes only once 2f+1
   have, and until then is asked for chunks that no member has.
-- **Test.** `leavers_keep_a_recent_file_until_their_successors_have_fetched_it` in `crates/sim/tests/seats.rs`.
+- **Test.** `leavers_keep_a_recent_file_until_their_successors_have_fetched_it` in `crates/sim/tests/seats/`.
 
 ## A leader kept a member behind for ever by feeding it a fork
 
@@ -166,7 +166,7 @@ The storms had missed all of them, since no planned attack sends just these mess
 - **Cause.** A joiner trails the ring a little, so only the leavers held the handover's block, and members fetch only
   from members. The content of the last saves could have gone the same way.
 - **Fix.** At most f members leave in one handover. The plan gives them up one at a time.
-- **Test.** `more_than_f_members_cannot_leave_at_once` in `crates/sim/tests/seats.rs`. It was found by
+- **Test.** `more_than_f_members_cannot_leave_at_once` in `crates/sim/tests/seats/`. It was found by
   `a_cluster_grows_and_shrinks_until_no_founder_is_left` in `crates/cli/tests/cluster/operations.rs`, whose log also showed a
   leaver erasing its key when the first of its rings had gone on without it. It now waits for the last.
 
@@ -271,7 +271,7 @@ The storms had missed all of them, since no planned attack sends just these mess
   before the handover, the same save on the same disks would have passed.
 - **Fix.** The checker starts from the epoch of the block that holds the request. And every storm now ends with a demand
   that it did not make before: within a minute, 2f+1 of the *present* members have every saved file.
-- **Test.** `a_save_that_is_told_of_after_a_handover_rests_on_the_members_that_ordered_it` in `crates/sim/tests/seats.rs`.
+- **Test.** `a_save_that_is_told_of_after_a_handover_rests_on_the_members_that_ordered_it` in `crates/sim/tests/seats/`.
 ## A ring that prepared for long without committing stopped for good
 
 - **Symptom.** Seed 12234: after the network had healed, leader after leader was deposed, and nobody else voted for its blocks.
@@ -322,7 +322,7 @@ The storms had missed all of them, since no planned attack sends just these mess
 - **Symptom.** In a rolling restart, saves were on time, but fresh reads near the restarted primary took up to 1,130 ms.
 - **Cause.** It handed over the rings that it led, but not the secondaries that it fed. They left only when a witness showed that it trailed.
 - **Fix.** A server that is about to stop tells its children, and takes no new ones.
-- **Test.** `the_children_of_a_server_that_stops_have_left_it_by_then` in `crates/sim/tests/seats.rs`.
+- **Test.** `the_children_of_a_server_that_stops_have_left_it_by_then` in `crates/sim/tests/seats/`.
 
 ## Status took a handover for a lost quorum
 
@@ -422,4 +422,4 @@ profile before each request and writes it before each answer, with one write for
 - **Cause.** The first refusal was an error. And a drained server, being empty, looked like the best place for a seat.
 - **Fix.** A joiner is asked again for five seconds, and then `replace` plans without it. A server that once had seats and has none
   comes last, and the plan says so if it is needed all the same.
-- **Test.** `a_joiner_that_refuses_is_asked_again_for_a_while` and `a_drained_server_is_seated_again_only_if_no_other_can_be` in `crates/sim/tests/seats.rs`.
+- **Test.** `a_joiner_that_refuses_is_asked_again_for_a_while` and `a_drained_server_is_seated_again_only_if_no_other_can_be` in `crates/sim/tests/seats/`.

@@ -44,7 +44,7 @@ waits until f+1 survivors hold the chosen head before anyone signs it, in case t
 ## What review and the first runs changed
 
 The first version of all this was written without being run. Reading it against the tree and the depot showed these,
-each of which now has a scenario in `crates/sim/tests/seats.rs`:
+each of which now has a scenario in `crates/sim/tests/seats/`:
 
 - **A recovered ring could not start.** Its new members copy a state from before the recovery, and the copier turned
   down every offer from an epoch that had ended.

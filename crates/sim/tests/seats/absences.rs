@@ -1,0 +1,103 @@
+//! Members that stop, go missing or are caught lying, while their seats stay as they are.
+
+use std::time::Duration;
+
+use keel_admin::Exhibit;
+use keel_adversary::Attack;
+use keel_client::Error;
+use keel_client::core::Recency;
+use keel_proof::{Condition, Document, Outcome, ServerId};
+use keel_sim::{Ask, Detail, Node, Shape, Sim};
+use keel_wire::Message;
+use keel_wire::ring::ToRing;
+
+use crate::{JOB, RING, audit, begin_save, between_members, cluster, keep_saving, read, save, secs, servers};
+
+#[test]
+fn evidence_against_an_equivocator_outlives_a_restart_and_verifies() {
+    let mut sim = cluster(1, []);
+    let liar = sim.leader(RING);
+    sim.attack(&[liar], Attack::Equivocate);
+    keep_saving(&mut sim, &[100], |sim| sim.rare.get("kept evidence") >= Some(&3));
+    // Past a checkpoint, which forgets the log's old records.
+    sim.run_for(secs(25));
+    sim.shape.servers().into_iter().for_each(|server| sim.cut_power(server));
+    sim.shape.servers().into_iter().filter(|server| *server != liar).for_each(|server| sim.start(server));
+
+    let job = sim.operate(async |operator| Vec::from_iter(operator.survey().await.exhibits()));
+    let exhibits = sim.finish(&job, JOB).unwrap();
+    assert!(exhibits.iter().all(|exhibit| exhibit.evidence.culprit == liar));
+    let mut exhibit = Exhibit::from_text(exhibits[0].to_text().as_bytes()).unwrap();
+    assert_eq!(exhibit.check(&sim.directory).unwrap().culprit, liar);
+    exhibit.evidence.culprit = ServerId(2);
+    assert!(exhibit.check(&sim.directory).is_err());
+}
+
+#[test]
+fn a_ring_without_a_quorum_waits_and_harms_no_other() {
+    for faults in [1, 2] {
+        let mut sim = Sim::new(1, Shape { projects: 2, ..Shape::tolerating(faults) }, Detail::Faults);
+        save(&mut sim, 0, 100);
+        let absent: Vec<_> = servers(1..faults as u32 + 2).into_iter().map(Node::Server).collect();
+        sim.lose(move |from, to, message| {
+            let of_ring = between_members(message).is_some()
+                || matches!(message, Message::Ring(ToRing::Attest { ring: RING, .. }));
+            of_ring && (absent.contains(&from) || absent.contains(&to))
+        });
+        assert!(read(&mut sim, 0, Recency::Within(secs(30))).is_ok());
+        assert!(matches!(read(&mut sim, 0, Recency::Fresh), Err(Error::Unavailable(_))));
+        let call = begin_save(&mut sim, 0, 100);
+        assert!(matches!(sim.wait(call).ended, Some((_, Err(Error::Unknown { .. })))));
+        assert!(matches!(read(&mut sim, 0, Recency::Within(secs(30))), Err(Error::Unavailable(_))));
+        let elsewhere =
+            Ask::Save(keel_proof::Key::new(sim.projects[1], "file"), vec![1].into(), Condition::Always);
+        assert!(matches!(sim.call(0, elsewhere).outcome(), Some(Outcome::Saved(_))));
+
+        sim.reconnect();
+        let began = sim.now();
+        let latest = save(&mut sim, 0, 100);
+        println!("f = {faults}: saves resumed after {:?}", sim.now() - began);
+        audit(&mut sim, latest);
+    }
+}
+
+#[test]
+fn a_rolling_restart_hands_leadership_over_first() {
+    for faults in [1, 2] {
+        let mut sim = cluster(faults, []);
+        let usual = keep_saving(&mut sim, &[100], |sim| sim.now() > secs(5));
+        let mut longest = Duration::ZERO;
+        for server in sim.shape.primaries() {
+            sim.stop_gracefully(server);
+            let stopped = |sim: &mut Sim| !sim.is_running(server);
+            longest = longest.max(keep_saving(&mut sim, &[100], stopped));
+            assert!(sim.shape.rings().iter().all(|ring| sim.leader(*ring) != server));
+            sim.start(server);
+            let since = sim.now();
+            longest = longest.max(keep_saving(&mut sim, &[100], |sim| sim.has_voted_since(server, since)));
+        }
+        println!("f = {faults}: the longest wait was {longest:?}, and {usual:?} before");
+        assert_eq!(sim.check(), Ok(()));
+    }
+}
+
+#[test]
+fn the_children_of_a_server_that_stops_have_left_it_by_then() {
+    let mut sim = cluster(1, []);
+    keep_saving(&mut sim, &[100], |sim| sim.now() > secs(5));
+    let (parent, began, mut reads) = (ServerId(0), sim.now(), Vec::new());
+    sim.rare.clear();
+    sim.stop_gracefully(parent);
+    keep_saving(&mut sim, &[100], |sim| {
+        reads.push(sim.ask(0, Ask::read(sim.file("file"), Recency::Fresh)));
+        sim.now() > began + secs(4)
+    });
+    assert!(!sim.is_running(parent));
+    assert_eq!(sim.rare.get("left a parent that trailed"), None);
+    for read in reads {
+        let call = sim.wait(read);
+        let (ended, told) = call.ended.as_ref().unwrap();
+        assert!(told.is_ok() && ended.at - call.began.at < Duration::from_millis(500), "{call:?}");
+    }
+    assert_eq!(sim.check(), Ok(()));
+}

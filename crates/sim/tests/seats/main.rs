@@ -1,0 +1,109 @@
+//! Changing a ring's members: handovers under load, recoveries, and what clients and secondaries make of them.
+
+mod absences;
+mod moves;
+mod recoveries;
+
+use std::time::Duration;
+
+use keel_admin::Error as JobError;
+use keel_client::Error;
+use keel_client::core::Recency;
+use keel_proof::{Blob, Condition, Outcome, RingId, ServerId, SiteId, VersionNumber};
+use keel_sim::{Ask, CallId, Detail, Job, Shape, Sim, Told, key};
+use keel_wire::Message;
+use keel_wire::ring::{ToMember, ToRing};
+
+const RING: RingId = RingId(1);
+const LARGE: usize = 200_000;
+const JOB: Duration = Duration::from_secs(90);
+
+fn secs(seconds: u64) -> Duration {
+    Duration::from_secs(seconds)
+}
+
+/// With a spare at each of these sites.
+fn cluster(faults: usize, spares: impl IntoIterator<Item = u16>) -> Sim {
+    let shape = Shape { spares: spares.into_iter().map(SiteId).collect(), ..Shape::tolerating(faults) };
+    Sim::new(1, shape, Detail::Faults)
+}
+
+fn servers(ids: impl IntoIterator<Item = u32>) -> Vec<ServerId> {
+    ids.into_iter().map(ServerId).collect()
+}
+
+fn begin_save(sim: &mut Sim, user: usize, size: usize) -> CallId {
+    let bytes = sim.dice.bytes(size).into();
+    sim.ask(user, Ask::Save(sim.file("file"), bytes, Condition::Always))
+}
+
+#[track_caller]
+fn saved(sim: &mut Sim, call: CallId) -> VersionNumber {
+    match sim.wait(call).outcome() {
+        Some(Outcome::Saved(number)) => number,
+        _ => panic!("{:?}", sim.history.call(call).ended),
+    }
+}
+
+#[track_caller]
+fn save(sim: &mut Sim, user: usize, size: usize) -> VersionNumber {
+    let call = begin_save(sim, user, size);
+    saved(sim, call)
+}
+
+fn read(sim: &mut Sim, user: usize, recency: Recency) -> Result<(ServerId, Blob), &Error> {
+    match &sim.call(user, Ask::read(sim.file("file"), recency)).ended.as_ref().unwrap().1 {
+        Ok(Told::Found(found, bytes)) => Ok((found.server, bytes.clone())),
+        other => Err(other.as_ref().unwrap_err()),
+    }
+}
+
+/// Every version up to `latest` can be read, and the checkers find nothing wrong with what was.
+#[track_caller]
+fn audit(sim: &mut Sim, latest: VersionNumber) {
+    let ask = |n| {
+        let (version, range) = (Some(VersionNumber(n)), 0..u64::MAX);
+        sim.ask(sim.auditor(), Ask::Read { key: sim.file("file"), version, range, recency: Recency::Fresh })
+    };
+    for call in Vec::from_iter((1..=latest.0).map(ask)) {
+        let call = sim.wait(call);
+        assert!(matches!(call.told(), Some(Told::Found(_, bytes)) if !bytes.is_empty()), "{call:?}");
+    }
+    assert_eq!(sim.check(), Ok(()));
+}
+
+fn begin_replacing(sim: &mut Sim, leavers: Vec<ServerId>) -> Job<Result<(), JobError>> {
+    sim.operate(async move |operator| {
+        let moves = operator.plan_replacement(&operator.survey().await, &leavers)?;
+        operator.carry_out(&vec![key("administrator", 0)], &moves, |_| {}).await
+    })
+}
+
+#[track_caller]
+fn replace(sim: &mut Sim, leavers: Vec<ServerId>) {
+    let job = begin_replacing(sim, leavers);
+    sim.finish(&job, JOB).expect("the job ends").unwrap();
+}
+
+fn between_members(message: &Message) -> Option<&ToMember> {
+    match message {
+        Message::Ring(ToRing::Member { ring: RING, message, .. }) => Some(message),
+        _ => None,
+    }
+}
+
+/// Saves ten times a second until `over`, and gives the longest wait. Every save must succeed.
+fn keep_saving(sim: &mut Sim, sizes: &[usize], mut over: impl FnMut(&mut Sim) -> bool) -> Duration {
+    let (mut calls, began) = (Vec::new(), sim.now());
+    while !over(sim) {
+        assert!(sim.now() < began + JOB, "it does not end");
+        calls.push(begin_save(sim, 1, sizes[calls.len() % sizes.len()]));
+        sim.run_for(Duration::from_millis(100));
+    }
+    let wait = |call| {
+        saved(sim, call);
+        let call = sim.history.call(call);
+        call.ended.as_ref().unwrap().0.at - call.began.at
+    };
+    calls.into_iter().map(wait).max().unwrap_or_default()
+}

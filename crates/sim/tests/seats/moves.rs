@@ -1,0 +1,233 @@
+//! Moving seats by a handover, under load and past those who miss it.
+
+use std::cell::RefCell;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::time::Duration;
+
+use keel_admin::Error as JobError;
+use keel_client::core::Recency;
+use keel_proof::VersionNumber;
+use keel_proof::{Blob, Certificate, Claim, Head, Outcome, Phase, Quorum, RingId, Seal, ServerId};
+use keel_sim::{Ask, CallId, DAWN, Node, Sim, Told, key};
+use keel_wire::Message;
+use keel_wire::reply::{Declined, Reply};
+use keel_wire::ring::{ToMember, ToRing};
+use keel_wire::tree::ToTree;
+
+use crate::{JOB, LARGE, RING, audit, begin_replacing, between_members, cluster};
+use crate::{keep_saving, read, replace, save, secs, servers};
+
+#[test]
+fn the_leaders_seats_move_under_load_and_its_data_goes_with_them() {
+    for faults in [1, 2] {
+        let mut sim = cluster(faults, [1]);
+        let (leaver, joiner) = (ServerId(1), sim.shape.spare(0));
+        keep_saving(&mut sim, &[100, 100, 100, 100, LARGE], |sim| sim.now() > secs(20));
+        let job = begin_replacing(&mut sim, vec![leaver]);
+        let over = |sim: &mut Sim| sim.finish(&job, Duration::ZERO).map(Result::unwrap).is_some();
+        println!("f = {faults}: the longest wait was {:?}", keep_saving(&mut sim, &[100, LARGE], over));
+        sim.run_for(secs(3));
+
+        assert!(sim.rare["caught up by a copy"] > 0);
+        assert!(sim.shape.rings().iter().all(|ring| sim.members(*ring).contains(&joiner)));
+        assert!(sim.holds_all(joiner) && sim.holds_nothing_of(leaver, sim.projects[0]));
+        assert_eq!(sim.rare["erased its key on retiring"], 1);
+        let latest = save(&mut sim, 0, 100);
+        audit(&mut sim, latest);
+    }
+}
+
+#[test]
+fn no_seat_is_taken_until_the_joiner_has_the_large_content() {
+    let mut sim = cluster(1, [2]);
+    let joiner = sim.shape.spare(0);
+    save(&mut sim, 1, LARGE);
+    sim.lose(move |_, to, message| to == Node::Server(joiner) && matches!(message, Message::Depot(_)));
+    let job = begin_replacing(&mut sim, servers([2]));
+    assert!(sim.finish(&job, secs(8)).is_none());
+    assert!(sim.members(RingId::CATALOG).contains(&joiner) && !sim.members(RING).contains(&joiner));
+
+    // The joiner crashes, and the job is interrupted and run again.
+    sim.cut_power(joiner);
+    sim.reconnect();
+    sim.start(joiner);
+    replace(&mut sim, servers([2]));
+    assert!(sim.members(RING).contains(&joiner) && sim.holds_all(joiner));
+}
+
+#[test]
+fn a_drained_server_is_seated_again_only_if_no_other_can_be() {
+    let mut sim = cluster(1, [1, 2, 2]);
+    let (drained, [first, second]) = (ServerId(2), [1, 2].map(|nth| sim.shape.spare(nth)));
+    replace(&mut sim, vec![drained]);
+    replace(&mut sim, vec![first]);
+    assert!(sim.rings().iter().all(|ring| sim.members(*ring).contains(&second)));
+    replace(&mut sim, vec![first, second]);
+    assert!(sim.members(RING).contains(&drained));
+}
+
+#[test]
+fn a_joiner_that_refuses_is_asked_again_for_a_while() {
+    for (refusals, is_moved) in [(3, true), (usize::MAX, false)] {
+        let mut sim = cluster(1, [2]);
+        let (joiner, asked) = (sim.shape.spare(0), Rc::new(RefCell::new(Vec::new())));
+        let (noted, mut refused) = (Rc::clone(&asked), 0);
+        sim.lose(move |from, _, message| match message {
+            Message::Ring(ToRing::Obey(tag, _)) if refused < refusals => {
+                refused += 1;
+                noted.borrow_mut().push((from, *tag));
+                true
+            }
+            _ => false,
+        });
+        let job = begin_replacing(&mut sim, servers([2]));
+        let result = loop {
+            assert!(sim.now() < JOB);
+            for (to, tag) in asked.take() {
+                sim.forge(joiner, to, Message::Reply(tag, Reply::Declined(Declined::Busy)));
+            }
+            if let Some(result) = sim.finish(&job, Duration::from_millis(50)) {
+                break result;
+            }
+        };
+        assert!(matches!(result, Ok(()) | Err(JobError::Refused { .. })) && result.is_ok() == is_moved);
+    }
+}
+
+#[test]
+fn more_than_f_members_cannot_leave_at_once() {
+    let mut sim = cluster(1, 0..4);
+    let job = sim.operate(async |operator| {
+        let mut moves = operator.plan_replacement(&operator.survey().await, &servers(0..4))?;
+        moves[0].seating.to = moves[3].seating.to.clone();
+        operator.carry_out(&vec![key("administrator", 0)], &moves[..1], |_| {}).await
+    });
+    assert!(sim.finish(&job, secs(10)).is_none() && sim.rare["asked to join"] > 4);
+    assert_eq!(sim.members(RingId::CATALOG), servers(0..4));
+}
+
+#[test]
+fn those_who_missed_every_handover_find_the_ring() {
+    let mut sim = cluster(1, 0..4);
+    let (secondaries, founders) = (servers([4, 5]), servers(0..4));
+    save(&mut sim, 3, 100);
+    secondaries.iter().for_each(|server| sim.kill(*server));
+    replace(&mut sim, founders.clone());
+    founders.iter().for_each(|server| sim.cut_power(*server));
+
+    assert_eq!(save(&mut sim, 3, 100), VersionNumber(2));
+    secondaries.iter().for_each(|server| sim.start(*server));
+    sim.run_for(secs(15));
+    let (server, _) = read(&mut sim, 0, Recency::Within(secs(2))).unwrap();
+    assert!(secondaries.contains(&server), "{server}");
+
+    // So does a member that joined later and has lost its disk.
+    let wiped = sim.shape.spare(2);
+    sim.wipe(wiped);
+    sim.start(wiped);
+    let since = sim.now();
+    assert!(sim.run_until(secs(20), |sim| sim.has_voted_since(wiped, since)));
+    audit(&mut sim, VersionNumber(2));
+}
+
+/// Answers a user's next read from `server` with an old state, under a new head that the founders' keys sign.
+fn answer_with_stolen_keys(sim: &mut Sim, user: usize, mut answer: keel_proof::Answer) -> Option<Blob> {
+    let asked = Rc::new(RefCell::new(None));
+    let spy = Rc::clone(&asked);
+    sim.lose(move |from, _, message| match message {
+        Message::Tree(ToTree::Read(read)) if from == Node::User(user) && read.ring == RING => {
+            spy.replace(Some(read.tag));
+            true
+        }
+        _ => false,
+    });
+    let call = sim.ask(
+        user,
+        Ask::Read { key: sim.file("file"), version: None, range: 0..0, recency: Recency::Within(secs(1)) },
+    );
+    let head = Head { time: DAWN + sim.now(), ..answer.certificate.head.clone() };
+    let view = answer.certificate.view;
+    let statement = sim.directory.rings[&RING].statement(Claim::Vote(Phase::Commit, head.ballot(view)));
+    let votes = (0..3).map(|n| (ServerId(n), Seal::alone(&key("voting", n), &statement))).collect();
+    answer.certificate = Certificate(Arc::new(Quorum { phase: Phase::Commit, view, head, votes }));
+    let reply = Reply::Answer { answer, freshness: None, slice: None };
+    sim.forge(ServerId(0), Node::User(user), Message::Reply(asked.take().unwrap(), reply));
+    let told = sim.wait(call).told().map(|_| Blob::default());
+    sim.reconnect();
+    told
+}
+
+#[test]
+fn a_retired_ring_cannot_pass_as_current_with_stolen_keys() {
+    let mut sim = cluster(1, 0..3);
+    save(&mut sim, 0, 100);
+    let Some(Told::Found(old, _)) = sim.call(0, Ask::read(sim.file("file"), Recency::Fresh)).told().cloned()
+    else {
+        panic!("it is read");
+    };
+    let old = keel_proof::Answer {
+        successions: Vec::new(),
+        certificate: old.certificate.into_inner(),
+        proof: old.proof,
+    };
+    replace(&mut sim, servers(0..3));
+    save(&mut sim, 0, 100);
+
+    assert!(answer_with_stolen_keys(&mut sim, 2, old.clone()).is_some(), "the forgery is a good one");
+    sim.confirm_epochs(3);
+    assert!(answer_with_stolen_keys(&mut sim, 3, old).is_none());
+}
+
+/// The leaver is one of just 2f+1 that have the file when its seat moves.
+fn hand_over_a_recent_file(leaver: ServerId) -> (Sim, VersionNumber) {
+    let mut sim = cluster(1, [0]);
+    let joiner = Node::Server(sim.shape.spare(0));
+    let is_content = move |to, message: &Message| {
+        matches!(message, Message::Depot(_)) && (to == Node::Server(ServerId(2)) || to == joiner)
+    };
+    begin_replacing(&mut sim, vec![leaver]);
+    // The joiner takes stock, and its request to join is held back until the file is saved.
+    sim.lose(move |from, to, message| {
+        is_content(to, message)
+            || from == joiner && matches!(between_members(message), Some(ToMember::Forward { .. }))
+    });
+    sim.run_for(secs(10));
+    let latest = save(&mut sim, 1, LARGE);
+    sim.reconnect();
+    sim.lose(move |_, to, message| is_content(to, message));
+    assert!(sim.run_until(JOB, |sim| !sim.members(RING).contains(&leaver)));
+    sim.run_for(secs(10));
+    assert_eq!(sim.check(), Ok(()));
+    (sim, latest)
+}
+
+#[test]
+fn a_save_that_is_told_of_after_a_handover_rests_on_the_members_that_ordered_it() {
+    let (mut sim, _) = hand_over_a_recent_file(ServerId(0));
+    let save = sim.history.calls.iter().rposition(|call| matches!(call.ask, Ask::Save(..))).unwrap();
+    let told_in = |call: &keel_sim::Call| match call.told() {
+        Some(Told::Outcome(told)) if matches!(told.value, Outcome::Saved(_)) => told.certificate.head.epoch,
+        other => panic!("{other:?}"),
+    };
+    let ordered_in = told_in(sim.history.call(CallId(save)));
+    assert!(told_in(sim.call(1, Ask::Recall(CallId(save)))) > ordered_in);
+    assert_eq!(sim.check(), Ok(()));
+    assert_eq!(sim.check_handed_on().unwrap_err().promise, "saved content is on 2f+1 disks");
+
+    sim.reconnect();
+    assert!(sim.run_until(JOB, |sim| sim.check_handed_on().is_ok()));
+}
+
+#[test]
+fn leavers_keep_a_recent_file_until_their_successors_have_fetched_it() {
+    let leaver = ServerId(0);
+    let (mut sim, latest) = hand_over_a_recent_file(leaver);
+
+    // Now only the leaver will give it to the others.
+    sim.reconnect();
+    let withholders = servers([1, 3]).into_iter().map(Node::Server).collect::<Vec<_>>();
+    sim.lose(move |from, _, message| matches!(message, Message::Depot(_)) && withholders.contains(&from));
+    assert!(sim.run_until(JOB, |sim| sim.holds_nothing_of(leaver, sim.projects[0])));
+    audit(&mut sim, latest);
+}

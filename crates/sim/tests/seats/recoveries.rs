@@ -1,0 +1,212 @@
+//! Recovering a ring that has lost its quorum, and what its users make of that.
+
+use std::sync::{Arc, Mutex};
+
+use keel_admin::{Authority, Error as JobError};
+use keel_client::Error;
+use keel_client::core::Recency;
+use keel_proof::{Command, Hash, Head, Order, Phase, RingId, ServerId, VersionNumber};
+use keel_sim::{Node, Sim, key};
+use keel_wire::Message;
+use keel_wire::ring::{ToMember, ToRing};
+
+use crate::{JOB, LARGE, RING, audit, begin_replacing, between_members, cluster};
+use crate::{keep_saving, read, save, secs, servers};
+
+/// Gives the heads that the rings go on from.
+fn recover(sim: &mut Sim, lost: &[ServerId]) -> Result<Vec<Head>, JobError> {
+    let lost = lost.to_vec();
+    let job = sim.operate(async move |operator| {
+        let plans = operator.plan_recovery(&operator.survey().await, &lost);
+        let plans: Vec<_> = plans.into_values().collect::<Result<_, _>>()?;
+        operator.recover(&vec![key("administrator", 0)], &plans, |_| {}).await?.into_iter().collect()
+    });
+    sim.finish(&job, JOB).expect("the job ends")
+}
+
+fn is_commit(message: &Message) -> bool {
+    matches!(between_members(message), Some(ToMember::Vote(vote)) if vote.phase == Phase::Commit)
+}
+
+/// Saves so that no member learns of the certificate, and only its 2f+1 signers have even seen the batch.
+/// Gives the version and the signers.
+fn save_known_only_to_its_user(sim: &mut Sim, size: usize) -> (VersionNumber, Vec<ServerId>) {
+    let signers = sim.members(RING)[..2 * sim.shape.faults + 1].to_vec();
+    let outsiders: Vec<_> =
+        sim.members(RING).into_iter().filter(|server| !signers.contains(server)).collect();
+    // A user whose own member is down gathers the votes itself.
+    outsiders.iter().for_each(|server| sim.kill(*server));
+    sim.run_for(secs(1));
+    sim.lose(|_, _, message| is_commit(message));
+    let number = save(sim, outsiders[0].0 as usize, size);
+    signers.iter().for_each(|server| sim.cut_power(*server));
+    sim.reconnect();
+    outsiders.iter().for_each(|server| sim.start(*server));
+    (number, signers)
+}
+
+#[test]
+fn a_recovery_keeps_a_save_whose_signers_are_the_victims_and_whose_certificate_only_its_user_has() {
+    for (faults, size) in [(1, 100), (1, LARGE), (2, 100), (2, LARGE)] {
+        let mut sim = cluster(faults, 1..faults as u16 + 2);
+        // Long enough that the new members cannot catch up by blocks.
+        keep_saving(&mut sim, &[100], |sim| sim.now() > secs(20));
+        let (number, signers) = save_known_only_to_its_user(&mut sim, size);
+        let (victims, witnesses) = signers.split_at(faults + 1);
+        witnesses.iter().for_each(|server| sim.start(*server));
+        sim.run_for(secs(2));
+
+        assert!(matches!(recover(&mut sim, &[]), Err(JobError::Unaccounted { .. })));
+        let began = sim.now();
+        let heads = recover(&mut sim, victims).unwrap();
+        println!("f = {faults}: recovered in {:?}", sim.now() - began);
+        assert_eq!(Vec::from_iter(heads.iter().map(|head| head.ring)), [RingId::CATALOG, RING]);
+        assert_eq!(save(&mut sim, 0, 100), number.next());
+        assert!(sim.holds_all(sim.shape.spare(0)));
+
+        // The victims turn up after all, and neither disturb the ring nor keep its data.
+        victims.iter().for_each(|server| sim.start(*server));
+        sim.run_for(secs(10));
+        assert!(sim.holds_nothing_of(victims[0], sim.projects[0]));
+        audit(&mut sim, number.next());
+    }
+}
+
+/// The servers that were given up for lost come back for a moment, between the plan and the fence.
+#[test]
+fn a_recovery_chooses_its_head_only_after_the_fence() {
+    let mut sim = cluster(1, [2, 3]);
+    let lost = servers([2, 3]);
+    save(&mut sim, 0, 100);
+    lost.iter().for_each(|server| sim.pause(*server));
+    let named = lost.clone();
+    let job = sim.operate(async move |operator| operator.plan_recovery(&operator.survey().await, &named));
+    let plans = Vec::from_iter(sim.finish(&job, JOB).unwrap().into_values().map(Result::unwrap));
+
+    lost.iter().for_each(|server| sim.resume(*server));
+    let number = save(&mut sim, 2, 100);
+    lost.iter().for_each(|server| sim.cut_power(*server));
+    let job = sim.operate(async move |operator| {
+        operator.recover(&vec![key("administrator", 0)], &plans, |_| {}).await
+    });
+    assert!(sim.finish(&job, JOB).expect("the job ends").unwrap().iter().all(Result::is_ok));
+    assert_eq!(save(&mut sim, 0, 100), number.next());
+    audit(&mut sim, number.next());
+}
+
+/// Remembers what it signs, as an administrator's profile does.
+#[derive(Clone, Default)]
+struct Archive(Arc<Mutex<Vec<Order>>>);
+
+impl Authority for Archive {
+    fn sign(&self, orders: Vec<Order>) -> Result<Vec<Order>, JobError> {
+        let signed = vec![key("administrator", 0)].sign(orders)?;
+        let recoveries = signed.iter().filter(|order| matches!(order.command, Command::Recover { .. }));
+        self.0.lock().unwrap().extend(recoveries.cloned());
+        Ok(signed)
+    }
+
+    fn recoveries(&self) -> Vec<Order> {
+        self.0.lock().unwrap().clone()
+    }
+}
+
+#[test]
+fn a_recovery_that_is_run_again_signs_no_second_successor() {
+    let (mut sim, archive) = (cluster(1, [1, 1, 2]), Archive::default());
+    let begin = |sim: &mut Sim| {
+        let archive = archive.clone();
+        sim.operate(async move |operator| {
+            let plans = operator.plan_recovery(&operator.survey().await, &servers([1, 2]));
+            operator.recover(&archive, &Vec::from_iter(plans.into_values().flatten()), |_| {}).await
+        })
+    };
+    save(&mut sim, 0, 100);
+    let (late, chosen) = (sim.shape.spare(0), sim.shape.spare(1));
+    [ServerId(1), ServerId(2), late].into_iter().for_each(|server| sim.kill(server));
+    // For all that the operator knows, a liar has the signed order.
+    sim.lose(|_, _, message| {
+        matches!(message, Message::Ring(ToRing::Obey(_, it)) if matches!(it.mandate.order.command, Command::Recover { .. }))
+    });
+    begin(&mut sim);
+    assert!(sim.run_until(JOB, |_| archive.recoveries().len() == 2));
+    sim.operate(async |_| {});
+    sim.run_for(secs(1));
+    sim.reconnect();
+    sim.start(late);
+
+    let job = begin(&mut sim);
+    assert!(sim.finish(&job, JOB).expect("the job ends").unwrap().iter().all(Result::is_ok));
+    assert!(archive.recoveries().len() == 2 && sim.members(RING).contains(&chosen));
+    assert_eq!(save(&mut sim, 0, 100), VersionNumber(2));
+}
+
+#[test]
+fn a_ring_that_a_recovery_shrank_grows_again() {
+    let mut sim = cluster(2, 1..4);
+    let (lost, spares) = (servers(1..4), Vec::from_iter((0..3).map(|nth| sim.shape.spare(nth))));
+    save(&mut sim, 0, LARGE);
+    lost.iter().chain(&spares).for_each(|server| sim.cut_power(*server));
+    recover(&mut sim, &lost).unwrap();
+    assert_eq!(sim.members(RING).len(), 4);
+    save(&mut sim, 0, LARGE);
+
+    spares.iter().for_each(|server| sim.start(*server));
+    let job = sim.operate(async |operator| {
+        let moves = operator.plan_rebalance(&operator.survey().await, &[]);
+        operator.carry_out(&vec![key("administrator", 0)], &moves, |_| {}).await
+    });
+    sim.finish(&job, JOB).expect("the job ends").unwrap();
+    assert_eq!((sim.members(RING).len(), sim.members(RING)[0]), (7, spares[0]));
+    assert!(spares.iter().all(|server| sim.holds_all(*server)));
+    let latest = save(&mut sim, 0, 100);
+    audit(&mut sim, latest);
+}
+
+#[test]
+fn whoever_saw_a_handover_that_the_survivors_only_prepared_follows_the_recovery() {
+    let mut sim = cluster(1, [3, 1, 2]);
+    save(&mut sim, 0, 100);
+    // Only server 1 gets commit votes for the handover, so only it and its secondaries learn of the new epoch.
+    let mut handover = None::<Hash>;
+    sim.lose(move |from, to, message| match between_members(message) {
+        Some(ToMember::Propose { parcel, .. }) if parcel.block.head.handover.is_some() => {
+            handover = Some(parcel.block.head.hash());
+            false
+        }
+        Some(ToMember::Vote(vote)) if vote.phase == Phase::Commit => {
+            Some(vote.ballot.head) == handover && to != Node::Server(ServerId(1))
+        }
+        _ => handover.is_some() && from == Node::Server(ServerId(1)) && matches!(to, Node::Server(_)),
+    });
+    begin_replacing(&mut sim, servers([3]));
+    assert!(sim.run_until(JOB, |sim| !sim.members(RING).contains(&ServerId(3))));
+    sim.cut_power(ServerId(2));
+    sim.cut_power(ServerId(3));
+    sim.operate(async |_| {});
+    let (server, _) = read(&mut sim, 1, Recency::NEVER_BACKWARD).unwrap();
+    assert_eq!(server, ServerId(1));
+    sim.cut_power(ServerId(1));
+    sim.reconnect();
+    sim.start(ServerId(3));
+
+    let heads = recover(&mut sim, &servers([1, 2])).unwrap();
+    assert!(heads.last().unwrap().handover.is_some());
+    assert_eq!(save(&mut sim, 1, 100), VersionNumber(2));
+    audit(&mut sim, VersionNumber(2));
+}
+
+#[test]
+fn a_user_who_saw_more_than_a_recovery_kept_is_told() {
+    let mut sim = cluster(1, 1..4);
+    save(&mut sim, 2, 100);
+    sim.run_for(secs(1));
+    // Beyond the promise: all three signers are lost.
+    let (_, signers) = save_known_only_to_its_user(&mut sim, 100);
+    recover(&mut sim, &signers).unwrap();
+
+    assert!(matches!(read(&mut sim, 0, Recency::Fresh), Err(Error::Rewound { .. })));
+    assert!(read(&mut sim, 2, Recency::Fresh).is_ok());
+    assert_eq!(save(&mut sim, 2, 100), VersionNumber(2));
+    assert!(matches!(read(&mut sim, 0, Recency::Fresh), Err(Error::Rewound { .. })));
+}
