@@ -6,7 +6,7 @@ version. Four runs left updates without an answer, and two bugs in uploads came 
 
 ## The promises
 
-From the brief, [guarantees.md](../docs/guarantees.md) and the [runbook](../docs/runbook.md).
+From what Keel was asked to do, [guarantees.md](../docs/guarantees.md) and the [runbook](../docs/runbook.md).
 
 | promise | judged by |
 |---|---|

@@ -1,0 +1,45 @@
+# The journal
+
+Why Keel is built as it is. Each entry has a problem, the options, the figures, and our wrong guesses. Its figures are of
+the day it was written, and [docs/benchmarks.md](../docs/benchmarks.md) has the current ones.
+
+**Agreement**
+- [Our own agreement core](own-agreement-core.md): the engines that we weighed first
+- [Changing the view](changing-the-view.md): one message for every reason to move
+- [A leader must earn its place](a-leader-must-earn-its-place.md): holding a slow one to what the network costs
+- [Overload and pacing](overload-and-pacing.md): why honest leaders were deposed
+
+**Members and keys**
+- [Seats and recovery](seats-and-recovery.md): new members, with a quorum or without
+- [Restarting and moving under load](restarting-and-moving-under-load.md): what users feel of it
+- [Splitting a ring](splitting-a-ring.md): a handover with two successors
+- [Importing from the catalog](importing-from-the-catalog.md): how a ring learns of a project
+- [Keys that are stolen later](keys-that-are-stolen-later.md): past members and retired administrators
+
+**Reads and clients**
+- [The trees of secondaries](the-trees-of-secondaries.md): who follows whom
+- [Pushing or pulling content](pushing-or-pulling-content.md): we built both
+- [Fresh reads without proofs](fresh-reads-without-proofs.md): what a member attests
+- [When a client stops waiting](when-a-client-stops-waiting.md), and [reading past bad caches](reading-past-bad-caches.md)
+- [Moving large files](moving-large-files.md): one uplink, seven members
+- [The S3 gateway](the-s3-gateway.md): versions and retries, with no state of its own
+
+**The disk**
+- [The Merkle map](the-merkle-map.md): how wide a node is, and how it is freed
+- [The store](the-store.md), and [one file for a vote](one-file-for-a-vote.md): what a sync waits for
+- [Copying a state](copying-a-state.md): when the descent may stop
+- [Collecting abandoned uploads](collecting-abandoned-uploads.md), and [expiring versions](expiring-and-collecting.md): getting space back
+- [Finding lost data](finding-lost-data.md): members challenge each other
+
+**Speed and size**
+- [Links, lanes and threads](links-lanes-and-threads.md): a vote never waits behind anything
+- The cost in CPU of [the servers](the-servers-cpu.md), of [the load](what-the-load-costs.md), and of [both at peak](work-that-fills-the-machine.md)
+- [Sharing one machine's cores](sharing-one-machines-cores.md): it was not the disk
+- [Growing the cluster](growing-the-cluster.md): what grew with it after all
+
+**How we know**
+- [The simulator](the-simulator.md), and [an honest opponent](an-honest-opponent.md) to put in it
+- [A test for every rule](a-test-for-every-rule.md): planted bugs
+- [The lab's load](the-labs-load.md), and [judging its history](judging-a-history.md)
+- [The independent check](the-independent-check.md): every promise, by someone who wrote none of the code
+- [Bugs that the fault tests found](bugs-found.md): symptom, cause, fix and test
