@@ -1,4 +1,4 @@
-//! What this process has used.
+//! What a process has used.
 
 use rustix::time::{ClockId, clock_gettime};
 use serde::{Deserialize, Serialize};
@@ -18,13 +18,10 @@ impl Usage {
     pub fn now(sent_bytes: u64, connections: u64) -> Self {
         let cpu = clock_gettime(ClockId::ProcessCPUTime);
         let status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();
-        let figure = |label: &str| -> Option<u64> {
-            status.lines().find_map(|line| line.strip_prefix(label))?.split_whitespace().next()?.parse().ok()
-        };
         Self {
             cpu_s: cpu.tv_sec as f64 + cpu.tv_nsec as f64 / 1e9,
-            memory_bytes: 1024 * figure("VmRSS:").unwrap_or(0),
-            threads: figure("Threads:").unwrap_or(0),
+            memory_bytes: 1024 * figure(&status, "VmRSS:"),
+            threads: figure(&status, "Threads:"),
             connections,
             sent_bytes,
         }
@@ -47,6 +44,11 @@ impl Usage {
 /// The most bytes that a process has had resident. 0 once it has ended.
 pub fn peak_memory(process: u32) -> u64 {
     let status = std::fs::read_to_string(format!("/proc/{process}/status")).unwrap_or_default();
-    let kib = status.lines().find_map(|line| line.strip_prefix("VmHWM:")?.strip_suffix("kB"));
-    kib.and_then(|kib| kib.trim().parse().ok()).unwrap_or(0) * 1024
+    1024 * figure(&status, "VmHWM:")
+}
+
+/// The number after a label in a process's status, or 0.
+fn figure(status: &str, label: &str) -> u64 {
+    let rest = status.lines().find_map(|line| line.strip_prefix(label));
+    rest.and_then(|rest| rest.split_whitespace().next()?.parse().ok()).unwrap_or(0)
 }

@@ -11,7 +11,6 @@ use std::{env, fs};
 use anyhow::{Context, Result, bail, ensure};
 use keel_client::{HOME_VARIABLE, Profile};
 use keel_proof::{Hash, SiteId};
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::process::Command;
 use tokio::signal::unix::{SignalKind, signal};
 
@@ -44,13 +43,7 @@ impl ClusterArgs {
     /// For this machine alone.
     fn setup(&self) -> Result<Setup> {
         let topology = self.topology.as_deref().map_or_else(|| Ok(Topology::tidewater()), Topology::load)?;
-        let mut texts = Vec::new();
-        for file in &self.files {
-            let name = file.display().to_string();
-            texts.push((fs::read_to_string(file).with_context(|| format!("cannot read {name}"))?, name));
-        }
-        texts.extend(self.set.iter().map(|line| (line.clone(), format!("--set {line}"))));
-        let workload = Workload::parse(texts.iter().map(|(text, name)| (&name[..], &text[..])), &topology)?;
+        let workload = Workload::load(&self.files, &self.set, &topology)?;
         Ok(Setup {
             topology: topology.scaled(workload.cluster.delay_scale),
             workload,
@@ -137,8 +130,7 @@ fn as_user(plan: &Plan, profile: &Path, site: usize, words: &[String]) -> Result
 
 /// Runs `work` on this thread. A signal drops it, which ends its servers and removes its namespaces.
 fn until_signal<T>(work: impl Future<Output = Result<T>>) -> Result<T> {
-    let files = getrlimit(Resource::Nofile);
-    setrlimit(Resource::Nofile, Rlimit { current: files.maximum, ..files })?;
+    keel_server::raise_file_limit();
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let outcome = runtime.block_on(async {
         let (mut interrupt, mut terminate) =

@@ -70,7 +70,6 @@ enum Entrance {
 }
 
 pub fn command(args: &Args) -> Result<()> {
-    keel_server::raise_file_limit();
     let plan = Plan::of(args.setup()?)?;
     let entrance = entrance(plan, &args.out)?;
     let folder = match entrance {

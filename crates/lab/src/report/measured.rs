@@ -6,6 +6,7 @@ use std::collections::hash_map::Entry;
 use anyhow::{Context, Result, ensure};
 use keel_proof::limits::INLINE_BYTES;
 
+use crate::clock::seconds;
 use crate::formats::history::{History, NameId, Operation, Phase};
 use crate::formats::run_info::{BoundFault, RunInfo};
 use crate::formats::topology::Topology;
@@ -122,8 +123,4 @@ pub(super) fn is_small(operation: &Operation) -> bool {
 
 pub(super) fn milliseconds(us: i64) -> f64 {
     us as f64 / 1e3
-}
-
-pub(super) fn seconds(us: i64) -> f64 {
-    us as f64 / 1e6
 }

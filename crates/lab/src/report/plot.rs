@@ -1,7 +1,7 @@
 //! A plot over the time of the run, as inline SVG, with the faults marked.
 
 use super::Report;
-use super::measured::seconds;
+use crate::clock::seconds;
 
 const WIDTH: f64 = 560.0;
 const HEIGHT: f64 = 250.0;

@@ -5,9 +5,10 @@ use std::collections::BTreeMap;
 
 use serde::Serialize;
 
-use super::measured::{Measured, milliseconds, seconds};
+use super::measured::{Measured, milliseconds};
 use super::percentiles::Percentiles;
 use super::waits::{Figure, Waits};
+use crate::clock::seconds;
 use crate::formats::history::{NameId, Op, Outcome};
 
 const CARRIED_FOR_S: f64 = 30.0;

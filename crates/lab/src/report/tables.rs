@@ -4,9 +4,9 @@ use std::collections::BTreeSet;
 use std::fmt;
 
 use super::Report;
-use super::measured::seconds;
 use super::percentiles::Percentiles;
 use super::waits::{Figure, Summary, Worst};
+use crate::clock::seconds;
 use crate::formats::history::Outcome;
 
 pub(super) struct Table {

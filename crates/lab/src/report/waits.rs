@@ -5,8 +5,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use rayon::prelude::*;
 use serde::Serialize;
 
-use super::measured::{Floor, Measured, is_small, seconds, wait_ms};
+use super::measured::{Floor, Measured, is_small, wait_ms};
 use super::percentiles::Percentiles;
+use crate::clock::seconds;
 use crate::formats::history::{NameId, Op, Operation};
 
 /// A home or a site with fewer operations has no p99 worth the name.

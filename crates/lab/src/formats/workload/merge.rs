@@ -10,9 +10,11 @@ use crate::formats::document::{self, Flaw};
 use crate::formats::topology::Topology;
 
 impl Workload {
-    pub fn load(files: &[impl AsRef<Path>], topology: &Topology) -> Result<Self> {
+    /// Each of `settings` is one more line, which comes after the files.
+    pub fn load(files: &[impl AsRef<Path>], settings: &[String], topology: &Topology) -> Result<Self> {
         let read = |file: &Path| Ok((file.display().to_string(), document::read(file)?));
-        let texts = files.iter().map(|file| read(file.as_ref())).collect::<Result<Vec<_>>>()?;
+        let mut texts = files.iter().map(|file| read(file.as_ref())).collect::<Result<Vec<_>>>()?;
+        texts.extend(settings.iter().map(|line| (format!("--set {line}"), line.clone())));
         Self::parse(texts.iter().map(|(name, text)| (name.as_str(), text.as_str())), topology)
     }
 
@@ -117,8 +119,8 @@ mod tests {
     fn every_shipped_workload_loads() {
         let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../lab/workloads");
         for entry in folder.read_dir().unwrap() {
-            Workload::load(&[folder.join("quiet.toml"), entry.unwrap().path()], &Topology::tidewater())
-                .unwrap();
+            let files = [folder.join("quiet.toml"), entry.unwrap().path()];
+            Workload::load(&files, &[], &Topology::tidewater()).unwrap();
         }
     }
 }
