@@ -1,4 +1,4 @@
-//! What operators do to a running cluster: look at it, move seats, and bring back rings.
+//! What operators do to a running cluster: look at it, publish its records, and move, split and recover its rings.
 //!
 //! Every job starts from a [`Survey`], makes a plan that a person can read, and only then acts. The servers
 //! remember how far it got, so a job that was interrupted is resumed by running it again.

@@ -47,10 +47,6 @@ impl<L: Line> Operator<L> {
         &self.directory
     }
 
-    pub fn names(&self, servers: impl IntoIterator<Item = ServerId>) -> String {
-        servers.into_iter().map(|server| self.directory.server_name(server)).collect::<Vec<_>>().join(", ")
-    }
-
     pub(crate) fn mandates(
         &self,
         authority: &dyn Authority,

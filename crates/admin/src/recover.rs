@@ -85,7 +85,7 @@ impl<L: Line> Operator<L> {
             .filter(|server| !lost.contains(server) && !survey.voting.contains_key(server))
             .collect();
         if survivors.len() < old.quorum() && !silent.is_empty() {
-            return Err(Error::Unaccounted { ring, silent: self.names(silent) });
+            return Err(Error::Unaccounted { ring, silent: self.directory.server_names(silent) });
         }
         if survivors.is_empty() {
             return Err(Error::NoSurvivor(ring));
@@ -205,7 +205,7 @@ impl<L: Line> Operator<L> {
             if self.line.now().since(started) > PATIENCE {
                 return Err(Error::Stuck {
                     ring: instruction.ring,
-                    what: format!("{} {what}", self.names(lagging)),
+                    what: format!("{} {what}", self.directory.server_names(lagging)),
                 });
             }
             self.line.pause(POLL).await;

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use keel_proof::{Command, Key, Mandate, RingId, ServerId, Split};
+use keel_proof::{Command, Key, Mandate, RingId, Split};
 use keel_wire::admin::Instruction;
 
 use crate::{Authority, Error, Line, Operator, RingSurvey, Survey};
@@ -104,16 +104,5 @@ impl<L: Line> Operator<L> {
         let what =
             "it to split; it needs a quorum, two files, and to have shed the other half of its last split";
         Err(Error::Stuck { ring: lower, what: what.into() })
-    }
-}
-
-impl RingSurvey {
-    fn updates_since(&self, before: &Self) -> u64 {
-        let grown = |server: ServerId| {
-            self.seats.get(&server)?.updates.checked_sub(before.seats.get(&server)?.updates)
-        };
-        let mut counts: Vec<_> = self.committee().servers().filter_map(grown).collect();
-        counts.sort_unstable();
-        counts.get(counts.len() / 2).copied().unwrap_or(0)
     }
 }

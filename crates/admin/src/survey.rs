@@ -124,19 +124,23 @@ impl<L: Line> Operator<L> {
 }
 
 impl Survey {
+    /// In how many rings this server is a member.
+    pub fn seats_of(&self, server: ServerId) -> usize {
+        self.rings.values().filter(|ring| ring.committee().member(server).is_ok()).count()
+    }
+
     /// The primaries that answered, once had a seat, and have none now.
     pub fn drained(&self) -> Vec<ServerId> {
         self.voting.keys().copied().filter(|server| self.is_drained(*server)).collect()
     }
 
     fn is_drained(&self, server: ServerId) -> bool {
-        let sits = |committee: &Committee| committee.member(server).is_ok();
         let sat = |ring: &RingSurvey| {
             (0..ring.committee().epoch.0)
                 .filter_map(|epoch| ring.lineage.committee_at(Epoch(epoch)))
-                .any(|it| sits(it))
+                .any(|committee| committee.member(server).is_ok())
         };
-        !self.rings.values().any(|ring| sits(ring.committee())) && self.rings.values().any(sat)
+        self.seats_of(server) == 0 && self.rings.values().any(sat)
     }
 
     /// The other members of the ring whose doubt of this server is of some kind.
@@ -173,9 +177,15 @@ impl RingSurvey {
     /// The sizes of its versions together, by the median of its members' word. 0 if none has counted yet.
     pub fn bytes(&self) -> u64 {
         let counted = self.committee().servers().filter_map(|server| self.seats.get(&server)?.stocktaking);
-        let mut sizes: Vec<_> = counted.map(|stocktaking| stocktaking.bytes).collect();
-        sizes.sort_unstable();
-        sizes.get(sizes.len() / 2).copied().unwrap_or(0)
+        median(counted.map(|stocktaking| stocktaking.bytes))
+    }
+
+    /// How many updates it has taken since an earlier survey, by the median of its members' word.
+    pub(crate) fn updates_since(&self, before: &Self) -> u64 {
+        let grown = |server: ServerId| {
+            self.seats.get(&server)?.updates.checked_sub(before.seats.get(&server)?.updates)
+        };
+        median(self.committee().servers().filter_map(grown))
     }
 
     /// The members that answered and still have the log that goes with their key, but for those in `lost`.
@@ -199,6 +209,13 @@ impl RingSurvey {
             .get(&server)
             .is_some_and(|seat| seat.activity == activity && seat.epoch == self.committee().epoch)
     }
+}
+
+/// 0 if there are none.
+fn median(figures: impl Iterator<Item = u64>) -> u64 {
+    let mut figures = Vec::from_iter(figures);
+    figures.sort_unstable();
+    figures.get(figures.len() / 2).copied().unwrap_or(0)
 }
 
 impl Seat {

@@ -150,7 +150,12 @@ impl Directory {
         self.rings.values().filter(fits).map(|ring| ring.ring).collect()
     }
 
-    /// The one of them that a project of this name goes to, unless its owner chooses.
+    /// The f of a project with this home, unless its owner chooses.
+    pub fn usual_faults(&self, home: SiteId) -> u8 {
+        if self.rings_for(home, 2).is_empty() { 1 } else { 2 }
+    }
+
+    /// Of [`Self::rings_for`], the one that a project of this name goes to, unless its owner chooses.
     pub fn ring_for(&self, name: &str, home: SiteId, faults: u8) -> Option<RingId> {
         let (rings, hash) = (self.rings_for(home, faults), Hash::of_bytes(name.as_bytes()).0);
         usize::from(u16::from_le_bytes([hash[0], hash[1]])).checked_rem(rings.len()).map(|at| rings[at])
@@ -168,6 +173,15 @@ impl Directory {
 
     pub fn server_name(&self, id: ServerId) -> String {
         self.servers.get(&id).map_or_else(|| format!("server {id}"), |server| server.name.clone())
+    }
+
+    /// As a list for a person to read.
+    pub fn server_names(&self, ids: impl IntoIterator<Item = ServerId>) -> String {
+        Vec::from_iter(ids.into_iter().map(|id| self.server_name(id))).join(", ")
+    }
+
+    pub fn site_name(&self, id: SiteId) -> String {
+        self.sites.get(&id).map_or_else(|| format!("site {id}"), |site| site.name.clone())
     }
 
     pub fn site_named(&self, name: &str) -> Option<SiteId> {

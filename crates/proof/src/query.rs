@@ -104,7 +104,7 @@ impl Query {
                 range.contains(&Key::new(prefix.project, from.max(&prefix.path)))
             }
             Self::Outcome(_) => true,
-            Self::Right(project, _) => range.start.project <= *project && Key::new(*project, "") < range.end,
+            Self::Right(project, _) => range.meets(*project),
         }
     }
 }

@@ -1,3 +1,5 @@
+//! The commands, by who runs them: a user, an administrator, a server, or someone trying Keel out.
+
 pub mod admin;
 pub mod demo;
 pub mod s3;

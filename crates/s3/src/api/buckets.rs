@@ -69,8 +69,7 @@ pub async fn create_bucket(
     let directory = client.directory();
     let location = wishes.and_then(|wishes| wishes.location_constraint);
     let home = location.and_then(|location| directory.site_named(location.as_str())).unwrap_or(client.site());
-    let faults = if directory.rings_for(home, 2).is_empty() { 1 } else { 2 };
-    match user.create_project(&name, home, faults).await {
+    match user.create_project(&name, home, directory.usual_faults(home)).await {
         Err(Error::Invalid(Invalid::Malformed(flaw))) => fail!(InvalidBucketName, "{flaw}"),
         created => created?,
     };

@@ -13,7 +13,7 @@ use super::console::Console;
 use super::{files, words};
 use crate::commands::user::show::Line;
 
-/// Proof that a member signed two different heads at one position.
+/// Proof that a member signed two things that no honest member signs both of.
 #[derive(clap::Subcommand)]
 pub enum Command {
     /// Show all that the members have kept.

@@ -173,11 +173,11 @@ pub async fn remove(console: &Console, args: &Remove) -> Result<()> {
     let (directory, leavers) = (console.directory(), console.servers(&args.names)?);
     let survey = console.operator.survey().await;
     for &server in leavers.iter().filter(|server| directory.servers[server].role == Role::Primary) {
-        let seats = survey.rings.values().filter(|ring| ring.committee().member(server).is_ok()).count();
+        let seats = survey.seats_of(server);
         let name = directory.server_name(server);
         ensure!(seats == 0, "{name} still has {seats} seats; run `keel admin replace {name}` first");
     }
-    console.confirm(&format!("Remove {} for good?", words::names(directory, leavers.iter().copied())))?;
+    console.confirm(&format!("Remove {} for good?", directory.server_names(leavers.iter().copied())))?;
     console.operator.publish(&console.keyring, leavers.into_iter().map(Record::Departure).collect()).await?;
     say!("Removed. Stop them, wipe their disks, and take their lines out of the cluster's file.");
     console.desk.remember()

@@ -12,7 +12,7 @@ use super::files;
 use crate::commands::user::Options;
 use crate::commands::user::desk::site_named;
 use crate::commands::user::exit::usage;
-use crate::commands::user::show::{printable, site_name};
+use crate::commands::user::show::printable;
 
 /// Make your key, pin the cluster, and enrol. Your private key never leaves this machine.
 #[derive(clap::Args)]
@@ -56,7 +56,7 @@ fn pin(roster: &Roster, suggested: Option<SiteId>, options: &Options) -> Result<
     let chosen = options.site.as_deref().map(|name| site_named(&directory, name)).transpose()?;
     let Some(site) = chosen.or(suggested) else { return usage("say where you work, with --site") };
     let profile = Profile::join(&folder, roster, &Profile::key_in(&folder)?, site)?;
-    let (name, site) = (printable(&directory.founding.name), printable(&site_name(&directory, site)));
+    let (name, site) = (printable(&directory.founding.name), printable(&directory.site_name(site)));
     say!(
         "Pinned {name}, cluster {}.\nYou work from {site}, and your key is in {}.",
         directory.cluster,

@@ -67,14 +67,14 @@ fn findings(directory: &Directory, plan: &Recovery) -> String {
             plan.survivors.len(),
             old.quorum()
         ),
-        format!("  survivors  {}", words::names(directory, plan.survivors.iter().copied())),
+        format!("  survivors  {}", directory.server_names(plan.survivors.iter().copied())),
         format!(
             "  missing    {}",
-            words::names(directory, old.servers().filter(|it| !plan.survivors.contains(it)))
+            directory.server_names(old.servers().filter(|it| !plan.survivors.contains(it)))
         ),
         format!("  found      {}", head.unwrap_or("nothing was ever saved".into())),
         format!("  at risk    {risk}"),
-        format!("  next       {}", words::names(directory, next.servers())),
+        format!("  next       {}", directory.server_names(next.servers())),
     ];
     if next.faults() < old.faults() {
         lines.push(format!(

@@ -9,6 +9,7 @@ use keel_proof::{Directory, ServerId};
 
 use super::console::Console;
 use super::words;
+use crate::commands::user::show::size;
 
 /// Between two lines on one copy.
 const QUIET: Duration = Duration::from_secs(10);
@@ -99,10 +100,10 @@ async fn carry_out(console: &Console, moves: &[Move]) -> Result<()> {
     }
     let directory = console.directory();
     for planned in moves {
-        say!("{}, {}", words::change(directory, &planned.seating), words::size(planned.bytes));
+        say!("{}, {}", words::change(directory, &planned.seating), size(planned.bytes));
     }
     let copies = Vec::from_iter(moves.iter().flat_map(|it| it.seating.joiners().map(|_| it.bytes)));
-    let (seats, bytes) = (copies.len(), words::size(copies.into_iter().fold(0, u64::saturating_add)));
+    let (seats, bytes) = (copies.len(), size(copies.into_iter().fold(0, u64::saturating_add)));
     console.confirm(&format!("Copy {bytes} for {seats} seats?"))?;
     console.operator.carry_out(&console.keyring, moves, ticker(directory)).await?;
     say!("Done: all {seats} new members vote, and have all their rings' content.");

@@ -31,7 +31,7 @@ pub struct Args {
 pub async fn run(console: &Console, args: &Args) -> Result<()> {
     let splits = plan(console, args).await?;
     if splits.is_empty() {
-        println!("No ring has to split.");
+        say!("No ring has to split.");
         return Ok(());
     }
     let rings = Vec::from_iter(splits.iter().map(|split| words::ring(console.directory(), split.ring)));
@@ -40,7 +40,7 @@ pub async fn run(console: &Console, args: &Args) -> Result<()> {
     for result in console.operator.split(&console.keyring, &splits).await? {
         match result {
             Ok(Halves { lower, upper, at }) => {
-                println!("Ring {lower} has split: ring {upper} begins at {}.", name(console, &at).await);
+                say!("Ring {lower} has split: ring {upper} begins at {}.", name(console, &at).await);
             }
             Err(error) => failure.replace(error).into_iter().for_each(|earlier| eprintln!("keel: {earlier}")),
         }

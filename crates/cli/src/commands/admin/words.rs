@@ -1,14 +1,13 @@
-//! Orders, sizes and progress as a person reads them.
+//! Orders, rings and progress as a person reads them.
 
 use std::time::Duration;
 
 use keel_admin::{Progress, Stage};
-use keel_proof::Split;
 use keel_proof::catalog::Record;
-use keel_proof::{Command, Directory, Member, RingId, Role, Seating, ServerId, Sitter};
+use keel_proof::{Command, Directory, Member, RingId, Role, Seating, Sitter, Split};
 use keel_wire::admin::Space;
 
-use crate::commands::user::show::{date, printable, site_name};
+use crate::commands::user::show::{date, printable, size};
 
 /// All that an order would do, since an administrator signs on the strength of this.
 pub fn command(directory: &Directory, command: &Command) -> String {
@@ -48,10 +47,8 @@ pub fn record(directory: &Directory, record: &Record) -> String {
             format!("make any {} of these the administrators: {keys}", new.threshold)
         }
         Record::Site(site) => {
-            let trips = site
-                .round_trips_ms
-                .iter()
-                .map(|(to, ms)| format!("{ms} ms to {}", site_name(directory, *to)));
+            let trips =
+                site.round_trips_ms.iter().map(|(to, ms)| format!("{ms} ms to {}", directory.site_name(*to)));
             format!("list site {} as {} ({})", site.id, site.name, Vec::from_iter(trips).join(", "))
         }
         Record::Server(server) => format!(
@@ -59,7 +56,7 @@ pub fn record(directory: &Directory, record: &Record) -> String {
             server.id,
             server.name,
             if server.role == Role::Primary { "primary" } else { "secondary" },
-            site_name(directory, server.site),
+            directory.site_name(server.site),
             server.address,
             server.identity
         ),
@@ -89,10 +86,6 @@ fn sitters(directory: &Directory, sitters: impl Iterator<Item = Sitter>) -> Stri
     Vec::from_iter(sitters.map(name)).join(", ")
 }
 
-pub fn names(directory: &Directory, servers: impl IntoIterator<Item = ServerId>) -> String {
-    Vec::from_iter(servers.into_iter().map(|server| directory.server_name(server))).join(", ")
-}
-
 pub fn ring(directory: &Directory, id: RingId) -> String {
     format!("ring {id} ({})", home(directory, id))
 }
@@ -100,15 +93,15 @@ pub fn ring(directory: &Directory, id: RingId) -> String {
 pub fn home(directory: &Directory, ring: RingId) -> String {
     match directory.rings.get(&ring.founded()) {
         _ if ring == RingId::CATALOG => "the catalog".into(),
-        Some(founded) => site_name(directory, founded.members[0].site),
+        Some(founded) => directory.site_name(founded.members[0].site),
         None => "unknown".into(),
     }
 }
 
 pub fn change(directory: &Directory, seating: &Seating) -> String {
     let (ring, joiners) =
-        (ring(directory, seating.ring), names(directory, seating.joiners().map(|it| it.server)));
-    match names(directory, seating.leavers()) {
+        (ring(directory, seating.ring), directory.server_names(seating.joiners().map(|it| it.server)));
+    match directory.server_names(seating.leavers()) {
         leavers if leavers.is_empty() => format!("{ring}: add {joiners}"),
         leavers => format!("{ring}: {leavers} -> {joiners}"),
     }
@@ -136,11 +129,7 @@ pub fn stage(progress: &Progress) -> String {
     }
 }
 
-pub fn size(bytes: u64) -> String {
-    bytesize::ByteSize(bytes).display().si().to_string()
-}
-
-pub fn span(time: Duration) -> String {
+fn span(time: Duration) -> String {
     humantime::format_duration(Duration::from_secs(time.as_secs())).to_string()
 }
 

@@ -7,10 +7,11 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use keel_client::{Certified, HOME_VARIABLE, Pick, Recency, User, WHOLE};
 use keel_proof::catalog::{self, Record};
-use keel_proof::{Command, Condition, Directory, Key, Order, Outcome, Role, ServerId, VersionNumber};
+use keel_proof::{Command, Condition, Directory, Key, Order, Outcome, Role, VersionNumber};
 use keel_s3::Gateway;
 
 use super::founding::Demo;
+use crate::commands::user::show::signers;
 
 const PROJECT: &str = "demo";
 const FAULTS: u8 = 2;
@@ -68,8 +69,7 @@ fn describe_save(directory: &Directory, saved: &Certified<Outcome>) -> Result<St
         }
         _ => format!("Saved keel://{PROJECT}/{PATH} as version {}", saved.saved()?),
     };
-    let site_of = |server: &ServerId| directory.sites[&directory.servers[server].site].name.as_str();
-    let signers: Vec<_> = saved.certificate.votes.iter().map(|(server, _)| site_of(server)).collect();
+    let signers = signers(directory, saved);
     let members = directory.rings[&saved.certificate.head.ring.founded()].members.len();
     Ok(format!(
         "{what}.\nSigned by {} of its ring's {members} members: {}.",

@@ -98,7 +98,7 @@ fn describe(
     let directory = Directory::new(voucher.founding.clone())?;
     let address = Address { project: project.name.clone(), path: voucher.path.clone() };
     let members = certificate.votes.iter().filter_map(|(server, _)| committee.member(*server).ok());
-    let signers: Vec<_> = members.map(|member| show::site_name(&directory, member.site)).collect();
+    let signers: Vec<_> = members.map(|member| directory.site_name(member.site)).collect();
     let rows = [
         ("proves", format!("version {} of {address}, {} bytes", version.number, version.size())),
         ("saved", format!("{} by {}", show::date(version.time), version.author)),

@@ -9,7 +9,7 @@ use serde_json::json;
 use super::address::project_name;
 use super::desk::{Desk, site_named};
 use super::settings;
-use super::show::{Line, site_name};
+use super::show::Line;
 
 /// Create, list, set up and remove projects.
 #[derive(clap::Subcommand)]
@@ -53,7 +53,7 @@ async fn create(desk: &Desk, name: &str, home: Option<&str>, faults: Option<u8>)
     let client = desk.user.client();
     let directory = client.directory();
     let home = home.map_or(Ok(client.site()), |name| site_named(&directory, name))?;
-    let faults = faults.unwrap_or(if directory.rings_for(home, 2).is_empty() { 1 } else { 2 });
+    let faults = faults.unwrap_or(directory.usual_faults(home));
     let project = match desk.user.create_project(name, home, faults).await {
         Err(Error::Refused(Refusal::Denied)) => {
             return Err(Error::Refused(Refusal::Denied))
@@ -61,8 +61,7 @@ async fn create(desk: &Desk, name: &str, home: Option<&str>, faults: Option<u8>)
         }
         result => result?,
     };
-    let text =
-        format!("keel://{name} is yours, at home in {}, with f = {faults}", site_name(&directory, home));
+    let text = format!("keel://{name} is yours, at home in {}, with f = {faults}", directory.site_name(home));
     desk.show([Line { text, ..line(desk, &project) }])
 }
 
@@ -72,7 +71,7 @@ pub async fn list(desk: &Desk) -> Result<()> {
 }
 
 fn line(desk: &Desk, Project { name, home, faults, owner, .. }: &Project) -> Line {
-    let home = site_name(&desk.user.client().directory(), *home);
+    let home = desk.user.client().directory().site_name(*home);
     let founder = if *owner == desk.user.key() { "you".into() } else { format!("{owner:.8}") };
     Line {
         text: format!("{name:<24} home {home:<12} f = {faults}  created by {founder}"),

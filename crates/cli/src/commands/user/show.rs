@@ -4,7 +4,7 @@ use std::io::{self, BufWriter, Write};
 use std::time::{Duration, UNIX_EPOCH};
 
 use keel_client::Certified;
-use keel_proof::{Directory, Outcome, ServerId, SiteId, Time, Version};
+use keel_proof::{Directory, Outcome, ServerId, Time, Version};
 use serde_json::{Value, json};
 
 use super::address::Address;
@@ -45,14 +45,10 @@ pub fn date(time: Time) -> String {
     humantime::format_rfc3339_seconds(UNIX_EPOCH + time.since(Time(0)).min(END_OF_DATES)).to_string()
 }
 
-pub fn site_name(directory: &Directory, site: SiteId) -> String {
-    directory.sites.get(&site).map_or_else(|| format!("site {site}"), |site| site.name.clone())
-}
-
 /// The sites whose members signed.
 pub fn signers<T>(directory: &Directory, evidence: &Certified<T>) -> Vec<String> {
     let site = |id: &ServerId| match directory.servers.get(id) {
-        Some(server) => site_name(directory, server.site),
+        Some(server) => directory.site_name(server.site),
         None => format!("server {id}"),
     };
     evidence.certificate.votes.iter().map(|(server, _)| site(server)).collect()

@@ -117,8 +117,7 @@ fn report(
     for evidence in &heads {
         let (head, signers) = (&evidence.certificate.head, show::signers(&directory, evidence));
         let committee = desk.user.client().committee(head.ring);
-        let members: Vec<_> =
-            committee.members.iter().map(|it| show::site_name(&directory, it.site)).collect();
+        let members: Vec<_> = committee.members.iter().map(|it| directory.site_name(it.site)).collect();
         let faults = committee.faults();
         rows.push(("ring", members.join(", ")));
         rows.push(("signed by", format!("{}, at {}", signers.join(", "), show::date(head.time))));

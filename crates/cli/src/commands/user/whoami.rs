@@ -14,8 +14,7 @@ const PATIENCE: Duration = Duration::from_secs(2);
 pub async fn run(desk: &Desk) -> Result<()> {
     let (client, key) = (desk.user.client(), desk.user.key().to_string());
     let directory = client.directory();
-    let (site, folder) =
-        (show::site_name(&directory, client.site()), desk.profile.folder().display().to_string());
+    let (site, folder) = (directory.site_name(client.site()), desk.profile.folder().display().to_string());
     let (name, standing) = match desk.user.with_patience(PATIENCE).enrolment(desk.recency).await {
         Ok(Some(user)) => (Some(user.name), if user.revoked { "revoked" } else { "enrolled" }),
         Ok(None) => (None, "not enrolled"),

@@ -9,7 +9,6 @@ use keel_wire::admin::{Activity, Doubt, Holdings};
 use serde::Serialize;
 
 use crate::commands::admin::words;
-use crate::commands::user::show::site_name;
 
 /// A ring certifies a head every second.
 const STALE: Duration = Duration::from_secs(10);
@@ -141,12 +140,12 @@ impl Judge<'_> {
                 );
             }
         }
-        let seats = self.survey.rings.values().filter(|ring| ring.committee().member(server.id).is_ok());
+
         Machine {
             name: name.clone(),
-            site: site_name(self.operator.directory(), server.site),
+            site: self.operator.directory().site_name(server.site),
             primary: server.role == Role::Primary,
-            seats: seats.count(),
+            seats: self.survey.seats_of(server.id),
             answers: held.is_some(),
             claimed: MachineClaims { disk_free_bytes: space.map(|space| space.free), disk_used_percent },
         }

@@ -2,9 +2,11 @@
 
 use std::collections::BTreeMap;
 
+use keel_proof::RingId;
+
 use super::judge::{Finding, Machine, Ring, Severity, Status};
 use crate::commands::admin::words;
-use keel_proof::RingId;
+use crate::commands::user::show::size;
 
 /// Of more rings than this, only those with the least to spare are shown.
 const RINGS: usize = 20;
@@ -62,7 +64,7 @@ fn rings(all: &[Ring]) -> String {
             ring.height.map_or("-".into(), |height| height.to_string()),
             ring.age_s.map_or("-".into(), |age| format!("{age:.0} s")),
             spare,
-            words::size(ring.claimed.bytes),
+            size(ring.claimed.bytes),
         ]
     };
     let heading = ["RING", "HOME", "LEADER", "EPOCH", "HEIGHT", "AGE", "FAULTS TO SPARE*", "SIZE*"];
@@ -82,7 +84,7 @@ fn sites(servers: &[Machine]) -> String {
         };
         let fullest =
             here.iter().filter_map(|it| it.claimed.disk_used_percent.zip(it.claimed.disk_free_bytes)).max();
-        let disk = fullest.map_or("-".into(), |(used, free)| format!("{used}%, {} free", words::size(free)));
+        let disk = fullest.map_or("-".into(), |(used, free)| format!("{used}%, {} free", size(free)));
         let seats: usize = here.iter().map(|server| server.seats).sum();
         vec![site.to_owned(), up(true), up(false), seats.to_string(), disk]
     };
