@@ -2,12 +2,12 @@
 #![no_main]
 
 use keel_fuzz::{CLUSTER, decode, plant};
-use keel_proof::{Directory, Placement, SiteId, View, encode};
+use keel_proof::{Directory, SiteId, View, encode};
 
 fn check(bytes: &[u8]) {
     let Some(Ok(directory)) = decode(bytes).map(Directory::new) else { return };
     for site in directory.sites.keys() {
-        Placement::of(&directory, *site);
+        directory.rings.keys().for_each(|ring| _ = directory.placement(*site).followers(*ring));
         directory.rings_for(*site, 1);
     }
     for ring in directory.rings.values() {
