@@ -423,3 +423,13 @@ profile before each request and writes it before each answer, with one write for
 - **Fix.** A joiner is asked again for five seconds, and then `replace` plans without it. A server that once had seats and has none
   comes last, and the plan says so if it is needed all the same.
 - **Test.** `a_joiner_that_refuses_is_asked_again_for_a_while` and `a_drained_server_is_seated_again_only_if_no_other_can_be` in `crates/sim/tests/seats/`.
+
+## Still open: a strained ring is slow to replace its leader
+
+- **Symptom.** In a storm of the independent check, at a load average of 140, two rings saved nothing for 30 s while others did. No answer was wrong.
+  Two later storms did not show it.
+- **Likely causes,** from the logs and the code. A tick that is 80 ms late restarts all of a member's clocks (`seat/watch.rs`), so a strained member
+  seldom complains even of a dead leader, and with no fault to spare all must complain within 1.5 s. Two members then seem to have skipped to the
+  dead leader's next view to fetch a stray (`seat/strays.rs`), and the rest climbed there one failed view at a time. The other ring had proposed a
+  handover as a partition began. Only empty blocks make up for lost votes, and none may follow a handover, so it needed a change of view.
+- **Test.** None reproduces it.

@@ -1,33 +1,52 @@
 # The independent check
 
 Someone who wrote none of Keel listed its promises, recorded what users sent and got back under faults, and judged
-the records with a checker of their own: [audit/](../audit/README.md). No run gave a wrong answer or lost a saved
-version. Four runs left updates without an answer, and two bugs in uploads came of that.
+the records with a checker of their own: [audit/](../audit/README.md). No run lost a saved version or forked a file.
+Reads went backward through the S3 gateway, which is mended. Several runs left updates without an answer, most of them on
+a starved machine. Two bugs in uploads came of that, and some weak spots that are still open.
 
 ## The promises
 
-From what Keel was asked to do, [guarantees.md](../docs/guarantees.md) and the [runbook](../docs/runbook.md).
+From the brief, the README and `docs/`. The rules are functions in `audit/check.py`.
 
-| promise | judged by |
-|---|---|
-| A saved version survives f faulty members, a lost site and any power cut. | `saved_versions_survive` |
-| A file has one order of versions, deletes included, and a number has one content. | `one_order_of_versions` |
-| Forged or damaged bytes are never returned, whole or as a range. | `nothing_is_forged` |
-| An update applies at most once, and only if its condition holds. A refused one never applies. | `updates_apply_at_most_once` |
-| A user's reads never go backward, across the files of a project, listings, absences and commands. | `reads_never_go_backward` |
-| A fresh read reflects every update saved before it began. | `fresh_reads_miss_nothing` |
-| A plain read is no older than `--max-stale` and 3 s. | `plain_reads_keep_their_bound` |
-| A user who can reach a quorum gets a definite answer. | `updates_get_answers` |
-| Without a quorum nothing forks, and a recovery loses nothing and reuses no number. | the runs `partitions` and `recovery` |
-| A wiped primary votes again within 20 s. | the runs `return-f1` and `return-f2` |
+| promise | made in | judged by |
+|---|---|---|
+| A saved version survives f faulty members, a lost site and any power cut, and splits and moves. | brief, operations | `saved_versions_survive` |
+| A version goes only when it was replaced, and then erased or over a limit. The latest never goes. | brief, operations | `only_retention_removes` |
+| What is erased is no longer served, nor what has outlasted its limit. | operations, cli | `retention_removes` |
+| A file has one order of versions, deletes included, and a number has one content, by any tool. | brief, s3 | `one_order_of_versions` |
+| Forged or damaged bytes are never returned, whole or as a range. A failed download leaves no file. | brief, cli | `nothing_is_forged` |
+| A refused update never applies, and `keel outcome` tells the truth. | guarantees, cli | `nothing_is_forged` |
+| An update applies at most once, and only if its condition holds, be that a version or an ETag. | brief, s3 | `updates_apply_at_most_once` |
+| An SDK's retry gets the first success, through a gateway that was killed too. | s3 | `updates_apply_at_most_once` |
+| A user's reads never go backward within a ring: across files, listings and absences, and across the commands and gateways of one profile. | brief, s3 | `reads_never_go_backward` |
+| A fresh read reflects every update saved before it began. | brief | `fresh_reads_miss_nothing` |
+| A plain read is no older than `--max-stale` and 3 s. | guarantees | `plain_reads_keep_their_bound` |
+| What `keel sync`, `aws` or `rclone` copied in, the others copy out unchanged. | cli, s3 | `folders_come_back` |
+| Once `share` or `unshare` has succeeded, it holds for updates in every ring of the project. | operations | `rights_hold` |
+| An add, split, rebalance, drain, replace or recover succeeds, if it is run again when interrupted. | operations, runbook | `orders_are_carried_out` |
+| No honest server is proved a liar. | guarantees | `keel status`, after the storm |
+| A user who can reach a quorum gets a definite answer, during splits and moves too. | guarantees, operations | `updates_get_answers` |
+| Without a quorum nothing forks, and a recovery loses nothing and reuses no number. | brief, runbook | the runs `partitions`, `recovery` and `storm` |
+| A wiped primary votes again within 20 s. | benchmarks | the runs `return-f1` and `return-f2` |
 
-Not checked here: the certificates themselves, rights and revocation, retention, splits, moving seats, evidence, the S3
-gateway, hostile clients, clock skew, the order of reads across projects of one ring, and anything at peak load.
+Promised, and not checked here:
+
+- **Keys and proofs:** the certificates themselves, exported ones, evidence, revoking a user, rights to read, stolen keys, a change of administrators.
+- **Commands:** `mv`, `verify`, `sync --delete`, that a download stays in its folder, quotas, and how long a request and its outcome last.
+- **S3:** listings, checksums, deleting a version, suspended versioning, two gateways that race, and HTTPS.
+- **Operation:** the scrub, challenges, that space comes back, and rolling restarts.
+- **The rest:** hostile clients, wrong clocks, bounds on memory, the order of reads across projects of one ring, that plain reads go on without
+  a quorum, and every figure of speed, with what a liar costs.
 
 ## Can it fail?
 
-The self-test doctors a true history in 30 ways. And `power-all` was run once with `fsync` made to do nothing from just
+The self-test doctors a true history in 47 ways. And `power-all` was run once with `fsync` made to do nothing from just
 after the run's start: both checkers then found thousands of lost and conflicting versions.
+
+The record of a storm that had passed, with 21,999 lines of commands and S3 calls, was then doctored one line at a time. There were sixteen kinds of
+change, such as a version lost, gone early or served late, other bytes, a number used twice, a condition ignored, and a read one version behind.
+Each was made at five lines drawn from those where it is a breach. The right rule caught all 80.
 
 ## The runs
 
@@ -78,7 +97,7 @@ large save out for good". `quiet.toml` alone has no file of more than one chunk,
 The panic in a deleted working folder is mended since. Still open: a `keel cp` of 2.5 MB that took 6.3 s
 when its nearest member lied. Each command starts afresh, so it may pay for that liar every time.
 
-## Repeated on the final code
+## Repeated on later code
 
 A second person who wrote none of Keel ran these, once each, on 967ab21, "Keep an ordinary peak from counting as overload,
 which excused a slow leader". The load average was 9 to 63. All four passed: nothing lost or wrong, and every update answered.
@@ -93,10 +112,6 @@ which excused a slow leader". The load average was 9 to 63. All four passed: not
 
 The other runs were not repeated. No rule demands an answer to a read before the audit, and the 112 were not looked into.
 
-The list of promises covers all five in the README. Add these, from guarantees.md, to what is not checked here: how much time
-a liar costs, bounds on memory, a request's expiry and how long its outcome is kept, stolen keys of past epochs, and that
-plain reads go on without a quorum.
-
 Three of the simulator's checks had been changed, and were read against what they replaced.
 
 - **`has_voted_since`.** Under a lying leader a member must be fit, and its final height must rise. That is stricter than
@@ -109,7 +124,7 @@ Three of the simulator's checks had been changed, and were read against what the
   even a refused one, exempts all its replaced versions, whatever the limits. No storm configures a project, and no test did
   before this change, so nothing that was checked has ceased to be. Early expiry is left to the tests of retention.
 
-## On separate machines, at last
+## On sixteen machines
 
 One run of 70 s on sixteen machines (`967ab21`), with 1,300 updates a second, some of several MB, and four lying secondaries. In
 turn: the power of all eight primaries was cut at once; then of three, one after another; two sites were cut off one way; the sites
@@ -129,14 +144,30 @@ limits by age it must allow 18 s for wrong clocks, so in a storm it seldom binds
 
 Another person who wrote none of Keel added the *storm* (`audit/machines.py storm`). Beside the lab's load it runs the `keel` command, boto3
 through gateways that are killed, `aws` and `rclone`, while an operator adds, splits, drains and replaces, versions expire, servers lie, the
-power is cut, sites are parted and one is lost. So far it has run only in namespaces.
+power is cut, sites are parted and one is lost.
 
-**It is not passed: reads can go backward through the S3 gateway** (639935a). The storm did not show that. It came of reading "any may be
-killed" beside "never go backward", and trying it with secondaries that replay old answers.
+**Reads went backward through the S3 gateway** (639935a). The storm did not show that at first. It came of reading "any may be
+killed" beside "never go backward", and trying it with secondaries that replay old answers. A restarted `keel s3 --max-stale` served an older
+version than it had saved, 13 times in 120, once the project had split. And a command and a gateway of one profile knew nothing of each other.
 
-- In a project that has split, a restarted `keel s3 --max-stale` served an older version than it had saved and served: 13 times
-  in 120 restarts, and never in 60 without the split. It keeps no floors on disk, and its one fresh read at the start reaches only one of the rings.
-- `keel cat --max-stale` gave an older version than the gateway of the same profile had saved. That needs no split.
+So the storm got two more users, whose caches at one site all replay. One restarts its gateway after every save. The other takes turns
+between a gateway and commands. Alone for 30 s, they went backward in 6 of 58 and 7 of 122 reads. After the fix (a5ea7c4), in none of 127 and 174.
 
-The storm ran twice, on a machine with a load average of up to 150. Neither run lost a version or gave a wrong answer. The first failed on two
-mistakes in the operator's script. The second, with those mended, **left 365 updates without an answer**, and why is not yet known.
+| storm | code | where | saved | lost or forked | backward | unanswered, with a quorum due |
+|---|---|---|---|---|---|---|
+| 1 | 639935a | namespaces | 14,766 | 0 | 0 | it failed on two mistakes in the operator's script |
+| 2 | 639935a | namespaces, load average 140 | 13,170 | 0 | 0 | **365** |
+| 3 | 639935a | 12 separate machines | 87,026 | 0 | **50** | **1** |
+| 4 | ff25d59 | namespaces, load average 60 to 110 | 16,945 | 0 | 0 | 0 |
+
+**The 365** were traced in the logs, and not reproduced. For 20 s there was truly no quorum: with a site lost and a member silent, another took 19 s
+to start, and `recover` rightly refused to go on without it. But one ring then stood for 30 s more with five honest members up, and another for 30 s
+from the start of a partition. [bugs-found.md](bugs-found.md) has the likely causes.
+
+**In storm 3** the power cuts and partitions were real, and the lost site was cut off and powered down. All 95,326 of the lab's updates were
+answered, the slowest in 15.8 s. Of the 50 backward reads, 39 were a command's after the gateway had gone further, 9 the reverse, and 2 a gateway's
+after a gateway. The unanswered update was to a ring of four that had two honest members. The operator's script had asked `keel status`
+2 s after the loss, but that takes 10 s to call a ring stopped, so it never ordered the recovery that excuses such an update. It now asks for 15 s.
+The checker is unchanged. Only the second of the new users was in that run. One liar's machine vanished near the end, for a reason that is not known.
+
+**Storm 4 passed,** with a recovery in it. Six updates ended as *unknown*, all in the rings of four while they waited for that.
