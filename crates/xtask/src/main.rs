@@ -42,12 +42,23 @@ fn main() -> anyhow::Result<()> {
             // Or the tests' servers would sync behind the gigabytes that the build has just written.
             run(&mut Command::new("sync"))?;
             cargo("test --workspace --locked --no-fail-fast", &[])?;
+            move_a_large_file()?;
             s3::test(&[])
         }
         Task::S3 { arguments } => s3::test(&arguments),
         Task::Sim { arguments } => cargo("run --release --package keel-sim --", &arguments),
         Task::Mutants { names } => mutants::hunt(&names),
     }
+}
+
+/// It needs both programs, which no one package's tests can count on. It checks every byte, and no rate.
+fn move_a_large_file() -> anyhow::Result<()> {
+    cargo("build --locked --package keel-cli --package keel-lab", &[])?;
+    let this = std::env::current_exe()?;
+    let words = "large --topology lab/four-sites.toml --site hamburg --abroad boston --megabytes 20";
+    let mut lab = Command::new(this.with_file_name("keel-lab"));
+    lab.args(words.split(' ')).args(["--set", "faults_tolerated=1", "--out"]);
+    run(lab.arg(this.with_file_name("large-run")))
 }
 
 fn cargo(words: &str, more: &[String]) -> anyhow::Result<()> {
