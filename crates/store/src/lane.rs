@@ -91,6 +91,7 @@ impl Lane {
                 }
                 if self.unsynced_bytes >= UNSYNCED_BYTES {
                     self.commit()?;
+                    queue.release(UNSYNCED_BYTES);
                 }
             }
             if self.ticket.is_some() || !self.confirms.is_empty() || !self.checkpoints.is_empty() {

@@ -18,7 +18,7 @@ pub struct Queue<T> {
 struct State<T> {
     jobs: Vec<T>,
     queued_bytes: usize,
-    /// Of the jobs last taken, which are in memory until the lane comes back for more.
+    /// Of the jobs last taken, which are in memory until they are released, or the lane comes back for more.
     taken_bytes: usize,
     due: bool,
     closed: bool,
@@ -59,6 +59,13 @@ impl<T> Queue<T> {
         state.due = false;
         state.taken_bytes = mem::take(&mut state.queued_bytes);
         Some(mem::take(&mut state.jobs)).filter(|jobs| !jobs.is_empty())
+    }
+
+    /// Makes room for as much as has been written, so that the machine never waits for more than one sync.
+    pub fn release(&self, bytes: usize) {
+        let mut state = self.state.lock();
+        state.taken_bytes = state.taken_bytes.saturating_sub(bytes);
+        self.changed.notify_all();
     }
 
     pub fn close(&self) {

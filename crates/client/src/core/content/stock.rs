@@ -36,7 +36,7 @@ pub(crate) struct Stock {
     began: Instant,
     /// With when each said so.
     holders: BTreeMap<ServerId, Instant>,
-    /// Those that could not take it when it began to spread, and will not fetch it unless asked again.
+    /// Those that could not get it since it began to spread, and will not fetch it unless asked again.
     behind: BTreeSet<ServerId>,
     /// Whether this round will have waited in vain, when it ends.
     waiting: bool,
@@ -74,9 +74,10 @@ impl Stock {
         self.canvass.send(turn, to, depot::Step::Offer { hashes: vec![self.chunk.hash], source });
     }
 
-    /// Of f+1 holders one is honest, so a new entry member can pull the chunk. It gets one round for that.
+    /// Of f+1 holders one is honest, so a new entry member can pull the chunk. It gets every other round for that.
     fn spare_source(&self) -> Option<ServerId> {
-        let is_spread = self.holders.len() > self.canvass.committee.faults() && self.canvass.rounds == 2;
+        let is_spread =
+            self.holders.len() > self.canvass.committee.faults() && self.canvass.rounds.is_multiple_of(2);
         self.holders.iter().filter(|_| is_spread).max_by_key(|(_, since)| **since).map(|(holder, _)| *holder)
     }
 
@@ -174,7 +175,7 @@ impl Errand for Stock {
         match reply {
             Reply::Stock { held, .. } => return self.on_stock(turn, from, held.contains(&self.chunk.hash)),
             Reply::Declined(why) => {
-                self.behind.extend(matches!(why, Declined::Behind(_)).then_some(from));
+                self.behind.extend(matches!(why, Declined::Behind(_) | Declined::NoContent).then_some(from));
                 self.canvass.declined(turn, from, why);
             }
             _ => {}
