@@ -21,6 +21,9 @@ use crate::{Endpoint, Frame, LinkError, Meter, Refusal, entropy, frame, haul, so
 /// Covers the kernel's first repeat of a lost SYN. Its later ones are slower than dialling afresh.
 const CONNECT: Duration = Duration::from_millis(1800);
 
+/// A user may name a site and be far from it, so the round trip must bear that out.
+const NEARBY: Duration = Duration::from_millis(4);
+
 /// For each of the TLS handshake and the greeting.
 pub(crate) const HANDSHAKE: Duration = Duration::from_secs(5);
 
@@ -71,6 +74,7 @@ struct Task {
     hello: Frame,
     lane: Lane,
     is_further: bool,
+    is_bulk_within_site: bool,
     meter: Arc<Meter>,
     traffic: Arc<Traffic>,
     on_event: OnEvent,
@@ -90,6 +94,7 @@ impl Strand {
             address: to.address.clone(),
             connector: from.credentials.connector(to.identity),
             lane: hello.lane,
+            is_bulk_within_site: hello.lane == Lane::Bulk && hello.dialer.site == to.site,
             is_further: hello.strand > 0,
             hello: Frame::of(&hello).expect("a greeting is small"),
             meter: Arc::clone(from.meter()),
@@ -160,7 +165,11 @@ impl Task {
     }
 
     async fn connect(self: &Arc<Self>) -> Result<Infallible, LinkError> {
+        let began = Instant::now();
         let stream = timeout(CONNECT, socket::connect(&self.address)).await??;
+        if self.is_bulk_within_site && self.traffic.quickest_dial(began.elapsed()) < NEARBY {
+            socket::keep_queue_short(&stream)?;
+        }
         let _counted = self.meter.count_connection();
         socket::suit_to(self.lane, &stream);
         let mut stream = timeout(HANDSHAKE, self.connector.connect(tls::any_name(), stream)).await??;

@@ -14,6 +14,9 @@ use crate::read_ahead::ReadAhead;
 /// A connection starts with a window of this size rather than growing one over many round trips.
 const BUFFER_BYTES: usize = 4 * 1024 * 1024;
 
+/// The kernel doubles it. Eight strands then carry a gigabyte a second over a round trip of a millisecond.
+const NEARBY_BUFFER_BYTES: usize = 64 * 1024;
+
 /// A peer that takes in nothing for this long is dialled afresh. Left alone, TCP would back off for
 /// minutes, and stay silent long after a partition has healed.
 const UNANSWERED: Duration = Duration::from_secs(4);
@@ -75,6 +78,12 @@ pub(crate) fn suit_to(lane: Lane, stream: &Stream) {
     {
         tracing::debug!("cannot use {} congestion control: {error}", *CONGESTION);
     }
+}
+
+/// For content on its way to another machine of the same site. Left alone, a link's strands put megabytes into
+/// the queue in front of that machine, and its votes wait behind them. A path this short needs no such window.
+pub(crate) fn keep_queue_short(stream: &Stream) -> io::Result<()> {
+    SockRef::from(&stream.socket).set_send_buffer_size(NEARBY_BUFFER_BYTES)
 }
 
 /// Buffers are sized before the TCP handshake, which fixes the window's scale.

@@ -41,6 +41,7 @@ struct Recent {
     bytes: usize,
     wide_until: Option<Instant>,
     turn: usize,
+    quickest_dial: Option<Duration>,
 }
 
 impl Dialled {
@@ -113,6 +114,12 @@ impl Traffic {
         if recent.bytes >= WIDEN_BYTES {
             recent.wide_until = Some(now + WIDE_FOR);
         }
+    }
+
+    /// Of all the link's strands, since the further ones are dialled while the path is busy.
+    pub fn quickest_dial(&self, took: Duration) -> Duration {
+        let quickest = &mut self.0.lock().quickest_dial;
+        *quickest.insert(quickest.unwrap_or(took).min(took))
     }
 
     /// `None` while one strand will do.
