@@ -3,9 +3,6 @@
 //! It is offered to the entry member, and sent only if that member lacks it: so an upload resumes, and
 //! an edited file sends only what is new. The others are then told where to pull it from. The bytes are
 //! kept until 2f+1 members say that they hold them, since any f may have thrown them away.
-//!
-//! Lateness may mean overload, which sending the bytes again makes worse. So a chunk is not late while it
-//! keeps reaching new members, and each wait that was in vain lengthens the next.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -36,12 +33,10 @@ pub(crate) struct Stock {
     began: Instant,
     /// With when each said so.
     holders: BTreeMap<ServerId, Instant>,
-    /// Those that could not get it since it began to spread, and will not fetch it unless asked again.
+    /// Those that could not take it when it began to spread, and will not fetch it unless asked again.
     behind: BTreeSet<ServerId>,
-    /// Whether this round will have waited in vain, when it ends.
+    /// Whether this round will have waited in vain for the bytes to move, and how many have.
     waiting: bool,
-    /// How many have: for the entry member's answer, and for the bytes to move.
-    unanswered: u32,
     overdue: u32,
 }
 
@@ -56,29 +51,12 @@ impl Stock {
     pub fn new(turn: &mut Turn, session: Session, key: &Key, chunk: Chunk) -> Result<Self, Error> {
         let canvass = Canvass::new(turn, session, key, Shape::Chain)?;
         let ((holders, behind), began) = (Default::default(), turn.now.instant);
-        Ok(Self {
-            canvass,
-            chunk,
-            stage: Stage::Offered,
-            began,
-            holders,
-            behind,
-            waiting: false,
-            unanswered: 0,
-            overdue: 0,
-        })
+        Ok(Self { canvass, chunk, stage: Stage::Offered, began, holders, behind, waiting: false, overdue: 0 })
     }
 
     fn offer(&self, turn: &mut Turn, to: ServerId) {
-        let source = self.canvass.way.source_of(to).or_else(|| self.spare_source());
+        let source = self.canvass.way.source_of(to);
         self.canvass.send(turn, to, depot::Step::Offer { hashes: vec![self.chunk.hash], source });
-    }
-
-    /// Of f+1 holders one is honest, so a new entry member can pull the chunk. It gets every other round for that.
-    fn spare_source(&self) -> Option<ServerId> {
-        let is_spread =
-            self.holders.len() > self.canvass.committee.faults() && self.canvass.rounds.is_multiple_of(2);
-        self.holders.iter().filter(|_| is_spread).max_by_key(|(_, since)| **since).map(|(holder, _)| *holder)
     }
 
     fn offer_to_the_rest(&self, turn: &mut Turn) {
@@ -87,11 +65,8 @@ impl Stock {
     }
 
     fn on_stock(&mut self, turn: &mut Turn, from: ServerId, held: bool) -> Step {
-        if held && !self.holders.contains_key(&from) {
-            self.holders.insert(from, turn.now.instant);
-            if self.waiting && self.stage == Stage::Spreading {
-                self.wait_for_the_bytes(turn);
-            }
+        if held {
+            self.holders.entry(from).or_insert(turn.now.instant);
         }
         let committee = &self.canvass.committee;
         if committee.servers().filter(|server| self.holders.contains_key(server)).count()
@@ -109,23 +84,20 @@ impl Stock {
             self.offer_to_the_rest(turn);
         } else if self.stage == Stage::Offered {
             self.stage = Stage::Put;
-            if self.spare_source().is_none() {
-                let put = depot::Step::Put { bytes: self.chunk.bytes.clone(), relays: Vec::new() };
-                self.canvass.send(turn, from, put);
-            }
+            self.canvass.send(
+                turn,
+                from,
+                depot::Step::Put { bytes: self.chunk.bytes.clone(), relays: Vec::new() },
+            );
         } else {
             return None;
         }
-        self.wait_for_the_bytes(turn);
+        self.waiting = true;
+        self.canvass.wake = turn.now.instant + MOVE_TIME * (1 + self.overdue);
         if self.cannot_spread(turn) {
             self.hurry(turn);
         }
         None
-    }
-
-    fn wait_for_the_bytes(&mut self, turn: &Turn) {
-        self.waiting = true;
-        self.canvass.wake = turn.now.instant + MOVE_TIME * (1 + self.overdue);
     }
 
     /// A chunk that needed more rounds has had its relays blamed already.
@@ -158,8 +130,7 @@ impl Errand for Stock {
         if self.canvass.rounds > 0 && !self.canvass.is_outdated(turn) {
             self.canvass.blame(turn, |server| self.holders.contains_key(&server));
         }
-        let in_vain = if self.stage == Stage::Offered { &mut self.unanswered } else { &mut self.overdue };
-        *in_vain += u32::from(std::mem::replace(&mut self.waiting, true));
+        self.overdue += u32::from(std::mem::take(&mut self.waiting));
         // Whoever says that they hold it has had the chance to pass it on.
         self.canvass.next_round(turn, |server| self.holders.contains_key(&server));
         self.stage = Stage::Offered;
@@ -167,7 +138,7 @@ impl Errand for Stock {
         if self.canvass.rounds > 1 {
             self.offer_to_the_rest(turn);
         }
-        self.canvass.wake = turn.now.instant + OFFER_TIME * (1 + self.unanswered);
+        self.canvass.wake = turn.now.instant + OFFER_TIME;
         None
     }
 
@@ -175,7 +146,7 @@ impl Errand for Stock {
         match reply {
             Reply::Stock { held, .. } => return self.on_stock(turn, from, held.contains(&self.chunk.hash)),
             Reply::Declined(why) => {
-                self.behind.extend(matches!(why, Declined::Behind(_) | Declined::NoContent).then_some(from));
+                self.behind.extend(matches!(why, Declined::Behind(_)).then_some(from));
                 self.canvass.declined(turn, from, why);
             }
             _ => {}
