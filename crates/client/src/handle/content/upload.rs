@@ -18,7 +18,7 @@ use tokio::io::{AsyncRead, AsyncReadExt};
 
 use crate::core::{Done, Operation};
 use crate::handle::updates::UPDATE_PATIENCE;
-use crate::{Error, Prepared, Recency, Trouble, User, WHOLE};
+use crate::{Account, Error, Prepared, Recency, Trouble, User, WHOLE};
 
 /// A member that fell behind in an upload may have all of it still to fetch, at 5 MB a second.
 const BYTES_A_SECOND: u64 = 5_000_000;
@@ -140,16 +140,36 @@ impl User {
 
     pub(super) async fn stock_chunk(&self, key: &Key, chunk: Chunk) -> Result<(u64, Duration), Error> {
         let (bytes, began) = (chunk.bytes.len() as u64, Instant::now());
-        self.run(key, Operation::Stock { key: key.clone(), chunk }, 2 * UPDATE_PATIENCE).await?;
+        self.persist(key, Operation::Stock { key: key.clone(), chunk }, 2 * UPDATE_PATIENCE).await?;
         Ok((bytes, began.elapsed()))
     }
 
     pub(super) async fn claim(&self, key: &Key, content: Content) -> Result<Staged, Error> {
         let patience = UPDATE_PATIENCE + Duration::from_secs(content.size / BYTES_A_SECOND);
-        match self.run(key, Operation::Claim { key: key.clone(), content }, patience).await {
+        match self.persist(key, Operation::Claim { key: key.clone(), content }, patience).await {
             Ok(Done::Claimed(receipts)) => Ok(Staged { content, bytes: Blob::default(), receipts }),
             Ok(_) => unreachable!("a claim ends in receipts"),
             Err(error) => Err(self.explain(key, error).await),
+        }
+    }
+
+    /// Members whose disks are far behind are slow, and not lost. So unless the caller set a limit, this
+    /// goes on for as long as each attempt gets further than the last.
+    async fn persist(&self, key: &Key, operation: Operation, patience: Duration) -> Result<Done, Error> {
+        let mut awaited = usize::MAX;
+        loop {
+            let began = Instant::now();
+            match self.run(key, operation.clone(), patience).await {
+                Err(Error::NotStored(account))
+                    if self.patience.is_none()
+                        && began.elapsed() >= patience
+                        && account.witnesses.len() < awaited
+                        && are_mostly_just_late(&account) =>
+                {
+                    awaited = account.witnesses.len();
+                }
+                result => return result,
+            }
         }
     }
 
@@ -164,6 +184,13 @@ impl User {
         }
         error
     }
+}
+
+fn are_mostly_just_late(account: &Account) -> bool {
+    let late = account.witnesses.iter().filter(|said| {
+        matches!(said.trouble, Trouble::Silent | Trouble::Declined(Declined::NoContent | Declined::Busy))
+    });
+    2 * late.count() > account.witnesses.len()
 }
 
 enum Opened {
