@@ -424,6 +424,20 @@ profile before each request and writes it before each answer, with one write for
   comes last, and the plan says so if it is needed all the same.
 - **Test.** `a_joiner_that_refuses_is_asked_again_for_a_while` and `a_drained_server_is_seated_again_only_if_no_other_can_be` in `crates/sim/tests/seats/`.
 
+## A slow relay took most of an upload's rate
+
+- **Symptom.** One member that passed chunks on 500 ms late made a save of 4 s take 36.
+- **Cause.** Only silence made anyone go round a member of the chain.
+- **Fix.** The client tries detours (01fed7f). See [moving-large-files.md](moving-large-files.md#going-round-a-slow-member).
+- **Test.** `relays_that_are_slow_but_never_silent_are_gone_round` in `crates/sim/tests/content.rs`.
+
+## Uploads failed while every member was working
+
+- **Symptom.** With slow disks, 41 of 50 uploads at once ended in "too few of the ring's members took the content".
+- **Cause.** A member's depot stood still until its whole queue was written, and a chunk had a fixed 60 s.
+- **Fix.** The queue is freed sync by sync (7286162), and the client goes on while it gets further (8a65568).
+- **Test.** By hand only: 50 `keel cp` of 12 MB under `keel-lab up --set cluster.sync_ms=500`. It takes two minutes.
+
 ## Still open: a strained ring is slow to replace its leader
 
 - **Symptom.** In a storm of the independent check, at a load average of 140, two rings saved nothing for 30 s while others did. No answer was wrong.

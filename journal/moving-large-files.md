@@ -76,8 +76,8 @@ In the run at 15, the chain crawled from one stall on. Reading the code gave two
 waiting for it; and a source that had only been held up stayed shunned for 20 s. The machine's load differed between these runs too.
 
 The chain has costs. A chunk takes longer to reach a quorum, so the window grew from 60 to 80 MiB. It fits because each chunk now has a
-buffer of its own size: the client's peak fell from 205 to 173 MiB. And a member that is slow, but never silent, slows all behind it.
-We have not compared the two shapes on separate machines.
+buffer of its own size: the client's peak fell from 205 to 173 MiB. And a member that is slow, but never silent, slows all behind it
+([below](#going-round-a-slow-member)). We have not compared the two shapes on separate machines.
 
 ### A connection of their own does not keep votes from waiting
 
@@ -91,13 +91,74 @@ messages' lane, and the asker narrows its window when the echoes run 15 ms late 
 | on separate machines | 197 | 219 |
 
 So it is not shown to help on those machines, where the tunnels are short of CPU rather than of bandwidth. It may cost there: a save ran at
-55% of plain TCP with the echoes ignored, and at 40 and 43% with them. We kept it for the queue that we saw in the model.
+55% of plain TCP with the echoes ignored, and at 40 and 43% with them.
+Those were single runs, and the cold read, which the echoes do not touch, differed as much between them. So we compared the two again with nothing else
+changed, with Boston behind a link of 1 Gbit/s that adds a real 70 ms. The figures include those 70.
+
+| worst site's p99 excess | echoes heeded | ignored |
+|---|---|---|
+| `big-files.toml`, two runs each | 152, 190 | 257, 151 |
+| one upload of 1.5 GB | 130, and it took 20.6 s | 152, and it took 21.6 s |
+
+Files of 50 MB end before the window matters. In a long upload it halves the delay (the p99 of saves homed in Boston was 34 ms over their
+quickest, against 69), and cost nothing. We keep it for that, on the strength of one pair of runs.
 
 Our next guess was the first hop, where the client hands a whole window to the member next door in one burst. "Spread an upload's window
 over time" gave 212 on separate machines, so we took it out again. (The 70 above was measured with it.) The worst home and site are both
 Boston, whose plain reads are slow too, and the bare echo is up to 376 ms late. That points at the two machines' tunnels, but we did not prove it.
 
 We had first suspected the disk. On one machine it does matter: a save ran at 32 MB/s on the shared disk and at 73 in memory.
+
+### The queue is on the first hop
+
+We then took the causes one at a time, on one machine, with 20 s of quiet + `big-files.toml`.
+
+| | worst p99 excess |
+|---|---|
+| folders in memory | 19 |
+| folders on the one disk (quiet alone: 22) | 36; 102 at a load average of 170 |
+| in memory, with Boston's primary behind a link of 1 Gbit/s | 119, 125 |
+| the same, with small send buffers within a site (8a4f6b0) | 72, 64 |
+
+So no thread of a server or of the lab holds saves up, and the disk adds little. One narrow link does, and it gives the pattern of the separate machines:
+Boston is the worst site and the worst home, the others are under 60, and the bare echo runs late too. A client hands its window to the primary next door
+over eight connections, each with megabytes of send buffer, and the primary's caches draw on it the same way. Votes wait behind all that.
+Spreading the window over time could not help, since the window is sized for the whole chain and not for that link.
+
+Bulk connections within a site now have a send buffer of 128 KiB, so about 1 MiB can queue. The large saves took as long as before.
+A user may name a site and sit far from it, so this applies only if a dial took under 4 ms. A cache's replies to its readers are not limited.
+
+The link was a `tbf` on a veth pair, with a deep buffer. **We have not run this on separate machines**, so it is a likely cause of their 212, and not a proven one.
+Boston's primary there was also on a host whose syncs took 8 ms when idle.
+
+### Going round a slow member
+
+A new attack, `slow_relay`, passes chunks on late and is otherwise prompt. Seconds to `keel cp` 600 MB from Boston, with f = 2, where 3.9 is healthy:
+
+| slow member | before | with detours (01fed7f) |
+|---|---|---|
+| Miami, by 500 ms | 35.9 | 6.2 |
+| Miami, by 1 s | 16.3 | 12.8 |
+| Miami, by 1.6 s, which already looked like silence | 8.1 | 9.4 |
+| Miami and Hamburg, by 1 s | over 40 | 17.2 |
+| Boston, the entry, by 1 s | over 40 | 9.9 |
+
+The client hears when each member has a chunk, so it knows where chunks wait. But some hop is always the slowest, and a rule that just blamed it would
+take a slow network apart hop by hop. So a detour is an experiment: up to f hops are avoided, and if the rate has not doubled they are let back in.
+A member can still hold an upload to about 55 MB/s unnoticed, by keeping each chunk's passage under 1.5 s.
+
+### Uploads to disks that are far behind
+
+With syncs of 500 ms a member writes 8 MB/s. We started 50 `keel cp` of 12 MB at once, and 41 failed though every member was working.
+
+We first blamed the client for sending late chunks again, and made it wait while a chunk still spread (e5a7bab). It sent a sixth less in one run.
+But with 30 uploads, two to four failed where none had before, so we took it out.
+
+There were two other causes. A lane freed its queue only after all 64 MiB of it, so the depot stood still for seconds and its fellows
+took it for silent (7286162). And a chunk had 60 s, however long the queue was. Now the client goes on while each attempt gets
+further than the last (8a65568). All 50 were saved, in 118 s; the disks alone need 75.
+
+The lab sets its own deadline, and large saves still miss it when the whole run is held to two cores. So do the small ones.
 
 ### Downloads dropped each other's replies
 

@@ -3,7 +3,7 @@
 //! To save it, each chunk is [`Stock`]ed on a quorum of the ring, receipts are [`Claim`]ed for the whole,
 //! and the update goes with them ([`Save`]). A file of one chunk is sent along with its claim, which
 //! then takes about one round trip. To read it, each chunk is [`Fetch`]ed. A [`Window`] says how many
-//! chunks to move at a time.
+//! chunks to move at a time, and [`Detours`] which members are too slow to pass them on.
 
 mod canvass;
 mod claim;
