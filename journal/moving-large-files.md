@@ -111,7 +111,7 @@ We had first suspected the disk. On one machine it does matter: a save ran at 32
 
 ### The queue is on the first hop
 
-We then took the causes one at a time, on one machine, with 20 s of quiet + `big-files.toml`.
+We then took the causes one at a time, on one machine, with 12 to 20 s of quiet + `big-files.toml`.
 
 | | worst p99 excess |
 |---|---|
