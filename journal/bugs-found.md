@@ -441,9 +441,10 @@ profile before each request and writes it before each answer, with one write for
 ## Still open: a strained ring is slow to replace its leader
 
 - **Symptom.** In a storm of the independent check, at a load average of 140, two rings saved nothing for 30 s while others did. No answer was wrong.
-  Two later storms did not show it.
+  Two later storms did not show it, but `audit/run.py corrupt_disk-f1` did on a starved machine: of the three members left, one did not complain
+  of a leader that was gone for 27 s.
 - **Likely causes,** from the logs and the code. A tick that is 80 ms late restarts all of a member's clocks (`seat/watch.rs`), so a strained member
   seldom complains even of a dead leader, and with no fault to spare all must complain within 1.5 s. Two members then seem to have skipped to the
   dead leader's next view to fetch a stray (`seat/strays.rs`), and the rest climbed there one failed view at a time. The other ring had proposed a
   handover as a partition began. Only empty blocks make up for lost votes, and none may follow a handover, so it needed a change of view.
-- **Test.** None reproduces it.
+- **Test.** None reproduces it at will.

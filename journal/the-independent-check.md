@@ -28,7 +28,7 @@ From the brief, the README and `docs/`. The rules are functions in `audit/check.
 | No honest server is proved a liar. | guarantees | `keel status`, after the storm |
 | A user who can reach a quorum gets a definite answer, during splits and moves too. | guarantees, operations | `updates_get_answers` |
 | Without a quorum nothing forks, and a recovery loses nothing and reuses no number. | brief, runbook | the runs `partitions`, `recovery` and `storm` |
-| A wiped primary votes again within 20 s. | benchmarks | the runs `return-f1` and `return-f2` |
+| A wiped primary is admitted again by itself. We allow it 20 s. | runbook | the runs `return-f1` and `return-f2` |
 
 Promised, and not checked here:
 
@@ -171,3 +171,16 @@ after a gateway. The unanswered update was to a ring of four that had two honest
 The checker is unchanged. Only the second of the new users was in that run. One liar's machine vanished near the end, for a reason that is not known.
 
 **Storm 4 passed,** with a recovery in it. Six updates ended as *unknown*, all in the rings of four while they waited for that.
+
+**`audit/run.py all` again,** on 1e90a2e with the grown checker: **29 of 33 passed.** None lost a version or gave a wrong answer, and the four that
+failed left updates unanswered. They ran two at a time at a load average of 130 to 280, and were not run again. In some that passed, over half of the
+reads failed. The lab's echo, which does no work, shows how starved they were.
+
+| run | unanswered | the echo was late by, p99 | what the logs show |
+|---|---|---|---|
+| `quick-f1` | 476 | 0.3 s | A member that had lost its disk was not back after 14 s, when the run took a second disk. That needs a recovery. |
+| `quick-f2` | 2,733 | 0.5 s | The same after 16 s, beside an equivocator. |
+| `corrupt_disk-f1` | 22 | 1.3 s | Three honest members took 27 s to replace a leader that was gone: the open fault of strained rings. |
+| `wipe_disk-f2` | 1,423 | 2.3 s | The eight primaries got 0.8 cores between them, and never carried the load. |
+
+The first build passed all 33 at a load average as high, so it is not shown that the machine alone is to blame. They are owed a run on a quiet one.
