@@ -72,11 +72,16 @@ fn found(folder: &Path, home: &Path) -> Result<Profile> {
     let layout =
         Layout { name: "demo".into(), time: keel_net::now(), administrators, sites, servers, voting };
     let founding = layout.found()?;
-    let config = Config { cache_bytes: 1 << 30, ..Config::default() };
     for server in &founding.servers {
-        server_folder(folder, &server.name).join(&founding, &config)?;
+        server_folder(folder, &server.name).join(&founding, &config(server.role))?;
     }
     Ok(Profile::create(home, &founding, &user, site)?)
+}
+
+/// Sixteen servers share one machine, so their caches are small.
+fn config(role: Role) -> Config {
+    let usual = Config { cache_bytes: 1 << 30, ..Config::default() };
+    if role == Role::Secondary { Config { memory_bytes: 256 << 20, ..usual } } else { usual }
 }
 
 /// The lab's eight sites. Their round trips choose the rings; the demo does not delay anything.
