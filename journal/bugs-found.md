@@ -371,6 +371,7 @@ over and over, and six saves in a row take more than the 8.5 s allowed. No answe
 for that with one fresh read for each bucket, which covers one ring, and a split project has several. **Fix.** It recalls the
 profile before each request and writes it before each answer, with one write for all that wait (`client/src/keeper.rs`).
 **Test.** `test_gateways_and_commands_of_one_profile_never_show_less_than_each_other`.
+
 ## A liar kept the long timeouts that a storm had left
 
 - **Symptom.** Seed 61716 (at 34777a2): after its storm, a `replay_old` liar led and kept its place, members fetched blocks over and
@@ -448,3 +449,17 @@ profile before each request and writes it before each answer, with one write for
   dead leader's next view to fetch a stray (`seat/strays.rs`), and the rest climbed there one failed view at a time. The other ring had proposed a
   handover as a partition began. Only empty blocks make up for lost votes, and none may follow a handover, so it needed a change of view.
 - **Test.** None reproduces it at will.
+
+## The demo's secondaries outgrew their test
+
+- **Symptom.** Under a flood from clients that never read, a secondary of the demo reached 281 MiB, against a limit of 256.
+- **Cause.** Secondaries had come to default to 1 GiB (630ff19), so unread replies alone could take 256 MiB. The demo named no size.
+- **Fix.** The demo sets its secondaries to 256 MiB, as they were before. The test is unchanged.
+- **Test.** `floods_and_deaf_connections_stall_nobody_and_take_bounded_memory` in `crates/cli/tests/cluster/hostile_clients/`.
+
+## An impatient boto3 gave up on a starved machine
+
+- **Symptom.** At a load average of over 200 on 32 cores, `test_a_counter_is_exact_while_leaders_die` ended in a timeout, and not in a wrong count.
+- **Likely cause.** The test gives boto3 0.6 s a request, and boto3 stops retrying after about 36 timeouts. Three clusters side by side all
+  failed together, with 46 to 52 timeouts each, and then all passed together, with 3 to 5. With no fault at all, a GET took up to 846 ms.
+- **Fix.** None. The test is unchanged.
