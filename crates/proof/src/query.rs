@@ -94,6 +94,16 @@ impl Query {
         }
     }
 
+    /// The project that it asks about. An outcome is of none.
+    pub fn project(&self) -> Option<ProjectId> {
+        match self {
+            Self::Latest(key) | Self::Version(key, _) | Self::Ledger(key) => Some(key.project),
+            Self::History { key, .. } | Self::List { prefix: key, .. } => Some(key.project),
+            Self::Right(project, _) => Some(*project),
+            Self::Outcome(_) => None,
+        }
+    }
+
     /// Whether a ring with this range may answer. Otherwise one that gave a file away could prove it absent.
     pub fn within(&self, range: &KeyRange) -> bool {
         match self {

@@ -5,10 +5,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use keel_machine::{Hedges, Instant};
-use keel_proof::KeyRange;
 use keel_proof::catalog::Announcement;
 use keel_proof::{Certificate, Committee, Directory, Epoch, Hash, Invalid, Key, Lineage, RingId};
-use keel_proof::{Cut, ProjectId, ServerId, SiteId, Succession, Verified, Verifier, View};
+use keel_proof::{Cut, KeyRange, ProjectId, ServerId, SiteId, Succession, Verified, Verifier, View};
 
 use super::content::{Detours, PoorRelays};
 use super::gate::Gate;

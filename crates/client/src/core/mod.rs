@@ -201,7 +201,7 @@ impl Core {
         }
     }
 
-    /// Begins the updates that their gates now have room for.
+    /// Begins again what a split has moved, and begins the updates that their gates now have room for.
     fn admit(&mut self, now: Now, out: &mut Vec<Output>) {
         self.reroute(now, out);
         while let Some(&ring) = self.knowledge.stirred.last() {

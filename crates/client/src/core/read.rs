@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use keel_proof::content::Slice;
 use keel_proof::limits::OUTCOME_RETENTION;
-use keel_proof::{Answer, Blob, Epoch, Found, Freshness, Hash, Invalid, Key, ProjectId, Query, RequestKey};
+use keel_proof::{Answer, Blob, Epoch, Found, Freshness, Hash, Invalid, Key, Query, RequestKey};
 use keel_proof::{RingId, ServerId, Time, Version};
 use keel_wire::Message;
 use keel_wire::reply::{Declined, Reply};
@@ -112,15 +112,6 @@ impl Read {
         let slice = slice.ok_or(Trouble::Declined(Declined::NoContent))?;
         Ok(Some(slice.verify(content.root, content.size, span.start..span.end)?.into_inner()))
     }
-
-    fn project(&self) -> Option<ProjectId> {
-        match &self.query {
-            Query::Latest(key) | Query::Version(key, _) | Query::Ledger(key) => Some(key.project),
-            Query::History { key, .. } | Query::List { prefix: key, .. } => Some(key.project),
-            Query::Right(project, _) => Some(*project),
-            Query::Outcome(_) => None,
-        }
-    }
 }
 
 impl Question for Read {
@@ -149,7 +140,8 @@ impl Question for Read {
                 }))
             }
             Reply::Denied { answer, freshness } => {
-                let project = self.project().ok_or(Invalid::Malformed("an outcome cannot be denied"))?;
+                let project =
+                    self.query.project().ok_or(Invalid::Malformed("an outcome cannot be denied"))?;
                 let right = Query::Right(project, self.session.user());
                 let denial = self.verify(turn, from, &right, answer, freshness)?;
                 if denial.value != Found::Right(None) {

@@ -1,7 +1,7 @@
 //! One user of a client: their key, their pass for its links, and how far they have seen each ring.
 
 use std::collections::BTreeMap;
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::sync::Arc;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -10,6 +10,7 @@ use keel_proof::limits::REQUEST_LIFETIME;
 use keel_proof::{Blob, ClusterId, Entry, Epoch, Head, Height, Invalid, Key, Op, Pass, PublicKey, Receipt};
 use keel_proof::{Request, RequestKey, RingId, SecretKey, SignedRequest, Time};
 use keel_wire::ring::Update;
+use parking_lot::Mutex;
 
 use crate::Error;
 
@@ -78,28 +79,24 @@ impl Session {
     }
 
     pub fn floor(&self, ring: RingId) -> Floor {
-        self.lock().get(&ring).copied().unwrap_or_default()
+        self.0.floors.lock().get(&ring).copied().unwrap_or_default()
     }
 
     pub fn floors(&self) -> BTreeMap<RingId, Floor> {
-        self.lock().clone()
+        self.0.floors.lock().clone()
     }
 
     /// Whether the user has seen a ring that split off and that `unknown` holds for.
     pub(crate) fn saw_offshoot(&self, unknown: impl Fn(RingId) -> bool) -> bool {
-        self.lock().range(RingId::FIRST_OFFSHOOT..).any(|(ring, _)| unknown(*ring))
+        self.0.floors.lock().range(RingId::FIRST_OFFSHOOT..).any(|(ring, _)| unknown(*ring))
     }
 
     pub fn raise(&self, ring: RingId, floor: Floor) {
-        self.lock().entry(ring).or_default().raise(floor);
+        self.0.floors.lock().entry(ring).or_default().raise(floor);
     }
 
     pub(crate) fn saw(&self, head: &Head) {
         self.raise(head.ring, Floor { epoch: head.epoch, height: head.height });
-    }
-
-    fn lock(&self) -> MutexGuard<'_, BTreeMap<RingId, Floor>> {
-        self.0.floors.lock().unwrap_or_else(PoisonError::into_inner)
     }
 }
 
@@ -121,11 +118,11 @@ impl Prepared {
 
     /// In rising order of server.
     pub fn set_receipts(&self, receipts: Vec<Receipt>) {
-        *self.receipts() = receipts;
+        *self.shared.receipts.lock() = receipts;
     }
 
     pub(crate) fn has_receipts(&self) -> bool {
-        !self.receipts().is_empty()
+        !self.shared.receipts.lock().is_empty()
     }
 
     /// Its content, if it carries it.
@@ -134,11 +131,8 @@ impl Prepared {
     }
 
     pub fn update(&self) -> Update {
-        let entry = Entry { signed: self.shared.signed.clone(), receipts: self.receipts().clone() };
+        let entry =
+            Entry { signed: self.shared.signed.clone(), receipts: self.shared.receipts.lock().clone() };
         Update { entry, content: self.request().inline_content().and(self.chunk()).unwrap_or_default() }
-    }
-
-    fn receipts(&self) -> MutexGuard<'_, Vec<Receipt>> {
-        self.shared.receipts.lock().unwrap_or_else(PoisonError::into_inner)
     }
 }

@@ -1,7 +1,7 @@
 //! Serves reads: checks the reader, waits for a head that is new enough, proves the answer, adds content.
 //!
-//! Honest servers serve a project only to its readers. A denial is proved like any answer, and on the head
-//! that would have answered.
+//! Honest servers serve a project only to its readers. The newest head always decides that, even when an older
+//! one is [`shown`], and a denial is proved like any answer.
 
 mod content;
 mod fresh;
@@ -73,7 +73,7 @@ impl Reads {
         }
         let reader = Reader { link, read };
         let fresh = reader.read.nonce.is_some();
-        if !fresh && reader.accepts(head) {
+        if !fresh && accepts(&reader.read, head) {
             self.answer(turn, snapshot, reader, None);
         } else if self.held.len() + self.rounds.readers() >= WAITING {
             reader.decline(turn, Declined::Busy);
@@ -128,7 +128,7 @@ impl Reads {
     /// Answers the held reads that this new head is good for.
     fn release(&mut self, turn: &mut Turn, snapshot: &Snapshot) {
         for (until, reader) in std::mem::take(&mut self.held) {
-            if reader.accepts(&snapshot.certificate.head) {
+            if accepts(&reader.read, &snapshot.certificate.head) {
                 self.answer(turn, snapshot, reader, None);
             } else {
                 self.held.push_back((until, reader));
@@ -154,7 +154,7 @@ impl Reads {
             self.release(turn, snapshot);
         }
         for (reader, freshness) in self.rounds.poll(turn, snapshot) {
-            if reader.accepts(&snapshot.certificate.head) {
+            if accepts(&reader.read, &snapshot.certificate.head) {
                 self.answer(turn, snapshot, reader, Some(freshness));
             } else {
                 reader.decline(turn, behind());
@@ -233,10 +233,6 @@ impl Reads {
 }
 
 impl Reader {
-    fn accepts(&self, head: &Head) -> bool {
-        accepts(&self.read, head)
-    }
-
     fn decline(self, turn: &mut Turn, why: Declined) {
         turn.decline(self.link, self.read.tag, why);
     }
@@ -259,12 +255,7 @@ fn check_size(query: &Query) -> Result<(), Invalid> {
 /// The project that `user` must be a reader of. Anyone may ask for their own right, and for the outcome
 /// of a request whose id they know.
 fn guarded_project(query: &Query, user: &PublicKey) -> Option<ProjectId> {
-    match query {
-        Query::Latest(key) | Query::Version(key, _) | Query::Ledger(key) => Some(key.project),
-        Query::History { key, .. } | Query::List { prefix: key, .. } => Some(key.project),
-        Query::Right(project, whose) => (whose != user).then_some(*project),
-        Query::Outcome(_) => None,
-    }
+    query.project().filter(|_| !matches!(query, Query::Right(_, whose) if whose == user))
 }
 
 /// The proof that `user` may not read the project, if that is so.
