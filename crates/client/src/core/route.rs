@@ -5,6 +5,9 @@
 //!
 //! The site's member stands in for followers that fail, but only for a moment. Then the reads go to a spare
 //! secondary, which begins to follow the ring because of them.
+//!
+//! Where the site has no member, a late read goes straight to the nearest. Another secondary would take a round
+//! trip to that member too, and if it were slow as well, nobody would show either of them up.
 
 use std::time::Duration;
 
@@ -105,11 +108,12 @@ impl Route {
         self.stops.iter().map(|stop| stop.server)
     }
 
-    /// The best server that is reachable and not yet `asked`.
+    /// The best server that is reachable and not yet `asked`. `late` if another has kept the reader waiting.
     pub fn choose(
         &mut self,
         now: Instant,
         servers: &Servers,
+        late: bool,
         asked: impl Fn(ServerId) -> bool,
     ) -> Option<Choice> {
         let deserted = self.is_deserted(now, servers);
@@ -124,6 +128,9 @@ impl Route {
         let index = match fit.next() {
             Some(best) if deserted && is(Duty::Member, best) => {
                 fit.next().filter(|next| is(Duty::Spare, *next)).unwrap_or(best)
+            }
+            Some(best) if late && !self.stops[best].fetch.is_zero() => {
+                fit.find(|next| self.stops[*next].duty == Duty::Member).unwrap_or(best)
             }
             Some(best) => best,
             None => open.min()?.2,
@@ -161,11 +168,10 @@ impl Route {
 
     /// The server gave a good answer, which `took` this long. Returns whether that was in time.
     pub fn answered(&mut self, server: ServerId, asked: Instant, took: Duration) -> bool {
-        let allowed = self.slack.allowed();
         let Some(stop) = self.stop(server) else { return false };
         stop.standing.answered(asked);
-        let excess = took.saturating_sub(stop.least);
-        let in_time = excess <= stop.fetch + allowed;
+        let excess = took.saturating_sub(stop.least + stop.fetch);
+        let in_time = excess <= self.slack.allowed();
         self.slack.observe(excess);
         in_time
     }

@@ -1,7 +1,8 @@
 //! An errand that puts one [`Question`] to the servers of a [`Route`](super::route::Route): one at a time, in rounds.
 //!
 //! A server that is late stays asked, so the first good answer wins, whoever sends it. Each one
-//! that is late doubles the slack for the next, and [`Hedges`] bounds how many reads go on.
+//! that is late doubles the slack for the next, and [`Hedges`] bounds how many reads go on. A secondary of the
+//! reader's site that has gone mute is asked, but not waited for.
 
 use std::time::Duration;
 
@@ -122,7 +123,8 @@ impl<Q: Question> Search<Q> {
             Some(server) => route.missed(now, server),
             None => {}
         }
-        let Some(choice) = route.choose(now, servers, |server| self.asked_at(server).is_some()) else {
+        let asked = |server| self.asked_at(server).is_some();
+        let Some(choice) = route.choose(now, servers, !self.late.is_empty(), asked) else {
             self.asked.clear();
             self.wake = turn.back_off(FIRST_PAUSE, self.round, LONGEST_PAUSE);
             self.round += 1;
@@ -133,7 +135,7 @@ impl<Q: Question> Search<Q> {
         self.due = now + choice.network + choice.slack * self.patience() + self.allowance;
         self.wake = self.due;
         turn.send(choice.server, self.question.message(turn));
-        // A secondary of ours that has gone mute is still asked, so that it can come back, but the next is too.
+        // Asking it lets it come back. A large chunk is not worth moving twice for that.
         if choice.is_our_secondary
             && self.allowance.is_zero()
             && !turn.knowledge.hedges.asks(now, choice.server)
