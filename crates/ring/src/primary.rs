@@ -4,7 +4,9 @@ use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 use std::time::Duration;
 
-use keel_machine::{Action, Context, Event, Input, Instant, Machine, Notice, Now, Peer, Recovered, Write};
+use keel_machine::{
+    Action, Context, Event, Input, Instant, Liars, Machine, Notice, Now, Peer, Recovered, Write,
+};
 use keel_proof::{Attestation, Claim, Hash, Receipt, RingId, Seal, SecretKey, ServerId};
 use keel_proof::{Epoch, Lineage, Succession, VotingKeys};
 use keel_wire::Message;
@@ -56,6 +58,7 @@ struct Shared {
     context: Context,
     sealer: Sealer,
     drag: Drag,
+    liars: Liars,
     pace: Pace,
 }
 
@@ -66,6 +69,7 @@ impl Shared {
             context: &self.context,
             sealer: &mut self.sealer,
             drag: &self.drag,
+            liars: &mut self.liars,
             pace: &mut self.pace,
             out,
         }
@@ -107,6 +111,7 @@ impl Primary {
                 context,
                 sealer: Sealer::new(keys),
                 drag: Drag::default(),
+                liars: Liars::default(),
                 pace: Pace::default(),
             },
             seats: BTreeMap::new(),

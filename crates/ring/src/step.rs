@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use keel_machine::{Action, Context, Instant, Link, Notice, Now, Peer, Write};
+use keel_machine::{Action, Context, Instant, Liars, Link, Notice, Now, Peer, Write};
 use keel_proof::{Hash, Invalid, RingId, Role, SecretKey, ServerId, VotingKeys, encode};
 use keel_wire::reply::Reply;
 use keel_wire::{Message, Tag};
@@ -17,6 +17,7 @@ pub(crate) struct Step<'a> {
     pub context: &'a Context,
     pub sealer: &'a mut Sealer,
     pub drag: &'a Drag,
+    pub liars: &'a mut Liars,
     pub pace: &'a mut Pace,
     pub out: &'a mut Vec<Action>,
 }
@@ -65,6 +66,9 @@ impl Step<'_> {
     }
 
     pub fn blame(&mut self, peer: Peer, why: Invalid) {
+        if let Peer::Server(server) = peer {
+            self.liars.catch(self.now.instant, server);
+        }
         self.out.push(Action::Notice(Notice::Misbehaved { peer, why }));
     }
 }

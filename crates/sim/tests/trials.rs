@@ -47,6 +47,21 @@ fn two_censors_in_a_row_cost_under_two_seconds() {
 }
 
 #[test]
+fn a_site_with_no_member_gets_past_two_followers_that_fetch_late() {
+    let harm = Harm::Attack(Attack::SlowFeed { delay: Duration::from_millis(300) });
+    let trial = CacheTrial { victims: Victims::First(2), harm };
+    let figures = trial.run("tokyo", Duration::from_secs(6), 0);
+    assert!(trial.is_met_by(figures), "{figures:?}");
+}
+
+#[test]
+fn members_caught_lying_get_no_change_of_view_and_keep_no_children() {
+    let trial = CacheTrial { victims: Victims::Members, harm: Harm::Attack(Attack::Lie) };
+    let figures = trial.run("miami", Duration::from_secs(4), 2);
+    assert!(figures.current_after < Duration::from_secs(2), "{figures:?}");
+}
+
+#[test]
 fn a_secondary_that_replays_or_feeds_late_slows_no_reader_of_its_child() {
     for attack in [Attack::ReplayOld, Attack::SlowFeed { delay: Duration::from_millis(300) }] {
         let trial = CacheTrial { victims: Victims::First(1), harm: Harm::Attack(attack) };

@@ -37,7 +37,7 @@ struct Stretch {
     certificate: Certificate,
 }
 
-/// What a verified push means to a chain.
+/// What a push means to a chain. All but `Advance` may rest on the sender's word alone.
 pub enum Pushed {
     Stale,
     /// It ends in the head that we hold.
@@ -86,10 +86,18 @@ impl Chain {
         while let Some(oldest) = self.window.front()
             && (now.since(oldest.arrived) > WINDOW || self.window_bytes > WINDOW_BYTES)
         {
-            self.window_bytes -= oldest.bytes;
-            self.window.pop_front();
+            self.forget_oldest_blocks();
         }
         self.snapshot = snapshot;
+    }
+
+    /// As they are encoded.
+    pub fn block_bytes(&self) -> usize {
+        self.window_bytes
+    }
+
+    pub fn forget_oldest_blocks(&mut self) {
+        self.window_bytes -= self.window.pop_front().map_or(0, |oldest| oldest.bytes);
     }
 
     pub fn forget_blocks(&mut self) {

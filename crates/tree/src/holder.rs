@@ -1,29 +1,29 @@
-//! The machine: hands each input to the [`Holding`] of its ring.
+//! The machine: hands each input to the [`Holding`] of its ring, and keeps what the rings share.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use keel_machine::{Action, Context, Event, Input, Instant, Machine, Now, Part, Peer, Recovered, Ticket};
+use keel_machine::{Action, Context, Event, Input, Instant, Machine, Now, Part, Peer, Recovered};
 use keel_proof::{Lineage, RingId};
 use keel_wire::Message;
 use keel_wire::admin::Holdings;
 use keel_wire::reply::{Declined, Reply};
 use keel_wire::tree::{ToHolder, ToTree};
 
-use crate::budget::Budget;
 use crate::holding::Holding;
 use crate::layout::Layout;
 use crate::place::Place;
 use crate::serve::ChunkRead;
-use crate::turn::Turn;
+use crate::turn::{Shared, Turn};
 
 /// The tree part of a server, primary or secondary.
 pub struct Holder {
     place: Place,
     holdings: BTreeMap<RingId, Holding>,
     layout: Layout,
-    budget: Budget,
-    last_ticket: Ticket,
+    shared: Shared,
+    /// The most that the recent blocks of all rings may take together.
+    block_bytes: usize,
     /// The ring that last spent from the budget. Those after it are polled first, so that none starves.
     spent_last: RingId,
     /// Whether there are new holdings, whose timers are not yet set.
@@ -38,8 +38,8 @@ impl Holder {
             place: Place::new(context),
             holdings: BTreeMap::new(),
             layout: Layout::default(),
-            budget: Budget::default(),
-            last_ticket: Ticket::default(),
+            shared: Shared::default(),
+            block_bytes: usize::MAX,
             spent_last: RingId::CATALOG,
             unpolled: false,
             stopping: false,
@@ -50,6 +50,11 @@ impl Holder {
         }
         holder.hold_our_share();
         holder
+    }
+
+    /// Limits the recent blocks that are kept for children. One that is further behind copies the state.
+    pub fn keeping(self, block_bytes: usize) -> Self {
+        Self { block_bytes, ..self }
     }
 
     fn hold_our_share(&mut self) {
@@ -88,14 +93,7 @@ impl Holder {
         if !self.holdings.contains_key(&ring) {
             self.holdings.insert(ring, Holding::new(self.place.context.directory.lineage(ring)?, None));
         }
-        let turn = Turn {
-            now,
-            ring,
-            place: &self.place,
-            budget: &mut self.budget,
-            last_ticket: &mut self.last_ticket,
-            out,
-        };
+        let turn = Turn { now, ring, place: &self.place, shared: &mut self.shared, out };
         Some((self.holdings.get_mut(&ring)?, turn))
     }
 
@@ -178,13 +176,21 @@ impl Holder {
         let first = RingId(self.spent_last.0.saturating_add(1));
         for rings in [first..RingId(u64::MAX), RingId::CATALOG..first] {
             for (&ring, holding) in self.holdings.range_mut(rings) {
-                let (opened, budget, last_ticket) =
-                    (self.budget.opens(), &mut self.budget, &mut self.last_ticket);
-                act(holding, &mut Turn { now, ring, place: &self.place, budget, last_ticket, out });
-                if self.budget.opens() != opened {
+                let opened = self.shared.budget.opens();
+                act(holding, &mut Turn { now, ring, place: &self.place, shared: &mut self.shared, out });
+                if self.shared.budget.opens() != opened {
                     self.spent_last = ring;
                 }
             }
+        }
+    }
+
+    /// The ring that keeps the most gives way.
+    fn trim_blocks(&mut self) {
+        while self.holdings.values().map(Holding::block_bytes).sum::<usize>() > self.block_bytes
+            && let Some(largest) = self.holdings.values_mut().max_by_key(|holding| holding.block_bytes())
+        {
+            largest.forget_oldest_blocks();
         }
     }
 
@@ -221,6 +227,7 @@ impl Machine for Holder {
     fn poll(&mut self, now: Now, out: &mut Vec<Action>) {
         self.follow_layout(out);
         self.for_each_holding(now, out, Holding::poll);
+        self.trim_blocks();
         self.unpolled = false;
         self.hold_offshoots(now, out);
     }
@@ -229,6 +236,6 @@ impl Machine for Holder {
         if self.unpolled {
             return Some(Instant::default());
         }
-        self.holdings.values().filter_map(|holding| holding.deadline(self.budget.opens())).min()
+        self.holdings.values().filter_map(|holding| holding.deadline(self.shared.budget.opens())).min()
     }
 }

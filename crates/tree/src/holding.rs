@@ -95,6 +95,14 @@ impl Holding {
         held.then_some(HeldRing { ring: self.lineage.committee().ring, served, copy })
     }
 
+    pub fn block_bytes(&self) -> usize {
+        self.chain.as_ref().map_or(0, Chain::block_bytes)
+    }
+
+    pub fn forget_oldest_blocks(&mut self) {
+        self.chain.iter_mut().for_each(Chain::forget_oldest_blocks);
+    }
+
     /// The rings that have split off since the last call, with their first state if we executed the split.
     pub fn take_offshoots(&mut self) -> Vec<(Lineage, Option<Snapshot>)> {
         let since = std::mem::replace(&mut self.offshoots_told, self.lineage.committee().epoch);
@@ -313,8 +321,8 @@ impl Holding {
                 self.advance(turn, snapshot, blocks);
             }
             Some(Ok(Pushed::Gap)) => following.parent.on_gap(turn),
-            Some(Ok(Pushed::OutOfReach)) if !following.parent.may_copy(turn) => {
-                following.parent.leave(turn, Offence::Slow)
+            Some(Ok(Pushed::OutOfReach)) if !following.parent.may_copy(turn, chain.map(Chain::head)) => {
+                following.parent.refuse_copy(turn)
             }
             Some(Ok(Pushed::OutOfReach)) | None => self.transfer = Some(self.copy_from(turn, vec![from])),
             Some(Err(Error::Invalid(why))) => {

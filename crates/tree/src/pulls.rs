@@ -1,5 +1,6 @@
 //! Fetches chunks by hash. Each is asked of one source at a time, and of the next when that one is late,
-//! lacks it or lies. A late answer still counts, so asking the next is a hedge, and [`Hedges`] bounds them.
+//! lacks it or lies. Known liars come last. A late answer still counts, so asking the next is a hedge, and
+//! [`Hedges`] bounds them.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -25,9 +26,6 @@ const LAST_PATIENCE: Duration = Duration::from_secs(3);
 /// A copy draws on this many sources at once.
 const COPY_STRIPES: usize = 3;
 
-/// How long a source that lied is asked last.
-const LIAR_TERM: Duration = Duration::from_secs(60);
-
 /// `W` is whoever waits for a chunk.
 pub struct Pulls<W> {
     purpose: Purpose,
@@ -35,7 +33,6 @@ pub struct Pulls<W> {
     timers: BTreeSet<(Instant, ChunkId)>,
     hedges: Hedges,
     standings: BTreeMap<ServerId, Standing>,
-    liars: BTreeMap<ServerId, Instant>,
     waiting: usize,
 }
 
@@ -63,8 +60,8 @@ pub struct Failure<W> {
 
 impl<W> Pulls<W> {
     pub fn new(purpose: Purpose) -> Self {
-        let (pulls, timers, hedges, standings, liars) = Default::default();
-        Self { purpose, pulls, timers, hedges, standings, liars, waiting: 0 }
+        let (pulls, timers, hedges, standings) = Default::default();
+        Self { purpose, pulls, timers, hedges, standings, waiting: 0 }
     }
 
     pub fn waiting(&self) -> usize {
@@ -107,10 +104,7 @@ impl<W> Pulls<W> {
                 self.standings.entry(from).or_default().answered(asks[nth].at);
                 return Some((bytes, self.end(chunk).waiters));
             }
-            Some(_) => {
-                turn.blame(from, Invalid::Content);
-                self.liars.insert(from, turn.after(LIAR_TERM));
-            }
+            Some(_) => turn.blame(from, Invalid::Content),
             None => {}
         }
         if nth + 1 == asks.len() || asks.iter().all(|ask| ask.answered) {
@@ -176,8 +170,8 @@ impl<W> Pulls<W> {
         let unasked =
             sources.iter().enumerate().filter(|(_, source)| asks.iter().all(|ask| ask.source != **source));
         let (_, &source) = unasked.min_by_key(|&(at, source)| {
-            let lied = self.liars.get(source).is_some_and(|until| now < *until);
-            (lied, self.standings.get(source).is_some_and(|standing| standing.is_avoided(now)), at != stripe)
+            let avoided = self.standings.get(source).is_some_and(|standing| standing.is_avoided(now));
+            (turn.is_liar(*source), avoided, at != stripe)
         })?;
         self.standings.entry(source).or_default().asked(now);
         let patience = if asks.len() + 1 < sources.len() { patience } else { LAST_PATIENCE };

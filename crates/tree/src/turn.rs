@@ -1,8 +1,9 @@
-//! What the code for one ring has at hand while it handles an input: the time, its place, and its outputs.
+//! What the code for one ring has at hand while it handles an input: the time, its place, what it shares
+//! with the other rings, and its outputs.
 
 use std::time::Duration;
 
-use keel_machine::{Action, Instant, Link, Notice, Now, Peer, Snapshot, Ticket};
+use keel_machine::{Action, Instant, Liars, Link, Notice, Now, Peer, Snapshot, Ticket};
 use keel_proof::{Hash, Invalid, RingId, ServerId};
 use keel_wire::reply::{Declined, Reply};
 use keel_wire::tree::{ToHolder, ToTree};
@@ -15,10 +16,16 @@ pub struct Turn<'a> {
     pub now: Now,
     pub ring: RingId,
     pub place: &'a Place,
-    /// Shared by all the rings.
-    pub budget: &'a mut Budget,
-    pub last_ticket: &'a mut Ticket,
+    pub shared: &'a mut Shared,
     pub out: &'a mut Vec<Action>,
+}
+
+/// What all of a server's rings have in common.
+#[derive(Default)]
+pub struct Shared {
+    pub budget: Budget,
+    pub liars: Liars,
+    last_ticket: Ticket,
 }
 
 impl Turn<'_> {
@@ -57,13 +64,18 @@ impl Turn<'_> {
     }
 
     pub fn checkpoint(&mut self, snapshot: Snapshot) -> Ticket {
-        self.last_ticket.0 += 1;
-        self.out.push(Action::Checkpoint(*self.last_ticket, vec![snapshot]));
-        *self.last_ticket
+        self.shared.last_ticket.0 += 1;
+        self.out.push(Action::Checkpoint(self.shared.last_ticket, vec![snapshot]));
+        self.shared.last_ticket
     }
 
     pub fn blame(&mut self, server: ServerId, why: Invalid) {
+        self.shared.liars.catch(self.now.instant, server);
         self.out.push(Action::Notice(Notice::Misbehaved { peer: Peer::Server(server), why }));
+    }
+
+    pub fn is_liar(&self, server: ServerId) -> bool {
+        self.shared.liars.includes(self.now.instant, server)
     }
 
     pub fn rare(&mut self, what: &'static str) {

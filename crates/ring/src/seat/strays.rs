@@ -2,7 +2,8 @@
 //!
 //! It heard enough complaints, and then they lapsed. It cannot go back, so the ring would run with one
 //! voter fewer until its next change of view. Instead the others skip to their leader's next view. A liar
-//! can claim to be a stray, so each member's turns are spaced out as a deposed leader's are.
+//! can claim to be a stray, so each member's turns are spaced out as a deposed leader's are, and one
+//! that was lately caught lying gets none: the change of view would hold up every save for its sake.
 
 use std::time::Duration;
 
@@ -11,6 +12,7 @@ use keel_proof::{ServerId, View};
 
 use super::Seat;
 use super::bench::Bench;
+use crate::step::Step;
 
 /// Until then, it may only be the first into a view that everyone is about to enter.
 const PATIENCE: Duration = Duration::from_secs(2);
@@ -23,25 +25,28 @@ pub(super) struct Strays {
 
 impl Seat {
     /// The view to ask for, if a stray has waited long enough.
-    pub(super) fn view_for_strays(&mut self, now: Instant) -> Option<View> {
-        let any = self.term.promise.tip.is_some() && !self.strays_now(now).is_empty();
+    pub(super) fn view_for_strays(&mut self, step: &Step) -> Option<View> {
+        let now = step.instant();
+        let any = self.term.promise.tip.is_some() && !self.strays_now(step).is_empty();
         self.strays.since = any.then(|| self.strays.since.unwrap_or(now));
         (now.since(self.strays.since?) >= PATIENCE).then(|| self.leaders_next_view())
     }
 
     /// Returns whether the ring enters `next` only to take in strays.
-    pub(super) fn fetches_strays(&mut self, now: Instant, next: View) -> bool {
+    pub(super) fn fetches_strays(&mut self, step: &Step, next: View) -> bool {
         let fetches = self.strays.since.take().is_some() && next == self.leaders_next_view();
-        for stray in self.strays_now(now).into_iter().filter(|_| fetches) {
-            self.strays.fetched.depose(now, stray, false);
+        for stray in self.strays_now(step).into_iter().filter(|_| fetches) {
+            self.strays.fetched.depose(step.instant(), stray, false);
         }
         fetches
     }
 
-    fn strays_now(&self, now: Instant) -> Vec<ServerId> {
+    fn strays_now(&self, step: &Step) -> Vec<ServerId> {
+        let now = step.instant();
         let views = self.term.view().next()..=self.leaders_next_view();
         let ahead = self.others().filter(|server| views.contains(&self.term.changes.entered(*server)));
         ahead
+            .filter(|server| !step.liars.includes(now, *server))
             .filter(|server| {
                 self.peers.fit_for(now, *server).is_some() && !self.strays.fetched.holds(now, *server)
             })

@@ -173,7 +173,7 @@ impl Seat {
                 step.rare(self.ring(), grievance);
             }
             self.complain(step, self.next_good_view(step));
-        } else if let Some(view) = self.view_for_strays(now).into_iter().chain(self.home_view(step)).min() {
+        } else if let Some(view) = self.view_for_strays(step).into_iter().chain(self.home_view(step)).min() {
             self.complain(step, view);
         }
     }
@@ -274,7 +274,7 @@ impl Seat {
         let (now, leader) = (step.instant(), self.term.leader());
         let going_home = self.term.committee.leader(next) == &self.term.committee.members[0]
             && self.home_view(step).is_some();
-        if !self.fetches_strays(now, next) && !going_home && self.rejoin.is_done() {
+        if !self.fetches_strays(step, next) && !going_home && self.rejoin.is_done() {
             step.rare(self.ring(), "deposed a leader");
             let absent =
                 self.watch.resigned || leader == self.me || self.peers.fit_for(now, leader).is_none();

@@ -96,11 +96,11 @@ impl Supply {
         self.copiers.retain(|_, copier| !turn.passed(copier.until));
         let waiting = self.copiers.iter_mut().filter(|(_, copier)| copier.waits());
         let next = waiting.min_by_key(|(server, _)| **server <= self.served_last);
-        if let Some((&server, copier)) = next.filter(|_| turn.budget.is_open(turn.now.instant)) {
+        if let Some((&server, copier)) = next.filter(|_| turn.shared.budget.is_open(turn.now.instant)) {
             self.served_last = server;
             let bytes = copier.send_nodes(turn, server) + copier.send_chunks(turn, server);
             let to = if turn.place.is_primary(server) { Role::Primary } else { Role::Secondary };
-            turn.budget.spend(turn.now.instant, bytes, to);
+            turn.shared.budget.spend(turn.now.instant, bytes, to);
         }
     }
 }

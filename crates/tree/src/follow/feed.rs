@@ -128,7 +128,7 @@ impl Feed {
             groups.entry((child.owed, child.sent)).or_default().push(*server);
         }
         for ((owed, sent), servers) in groups {
-            if !owed || turn.budget.is_open(turn.after(OVERDRAFT)) {
+            if !owed || turn.shared.budget.is_open(turn.after(OVERDRAFT)) {
                 self.push(turn, chain, sent, servers, owed);
             }
         }
@@ -139,7 +139,7 @@ impl Feed {
     fn push(&mut self, turn: &mut Turn, chain: &Chain, sent: Option<Height>, to: Vec<ServerId>, owed: bool) {
         let (push, bytes) = chain.push_after(sent);
         if owed {
-            turn.budget.spend(turn.now.instant, bytes * to.len(), Role::Secondary);
+            turn.shared.budget.spend(turn.now.instant, bytes * to.len(), Role::Secondary);
         }
         for server in &to {
             match self.children.get_mut(server) {

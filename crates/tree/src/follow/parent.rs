@@ -4,7 +4,8 @@
 //! for their newest certificate. If one shows a head that our parent still has not given us a moment later,
 //! we move to that witness. We move back up to a better elder once it is forgiven and shows that it is current.
 //!
-//! A parent may trail a little once, as in a slow moment. One that makes a habit of it is left too.
+//! A parent may trail a little once, as in a slow moment. One that makes a habit of it is left too, and so is
+//! one of the [liars](keel_machine::Liars), whatever it lied about.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -35,6 +36,8 @@ const GAPS: u32 = 4;
 
 /// Nobody is compared with a parent while we copy from it. So it may not send us to copy again so soon.
 const COPY_REST: Duration = Duration::from_secs(10);
+/// And with a head this young we try one other elder first, which most likely has the blocks since.
+const BARELY_BEHIND: Duration = Duration::from_secs(1);
 
 const FIRST_SHUN: Duration = Duration::from_secs(2);
 const LONGEST_SHUN: Duration = Duration::from_secs(64);
@@ -63,6 +66,7 @@ pub struct Parent {
     mend: bool,
     mend_rests_until: Instant,
     copy_rests_until: Instant,
+    second_opinion_until: Instant,
     /// Those that we have asked, and that have not answered.
     asked: Vec<ServerId>,
     ahead: BTreeMap<ServerId, Sighting>,
@@ -97,6 +101,7 @@ impl Parent {
             mend: true,
             mend_rests_until: turn.now.instant,
             copy_rests_until: turn.now.instant,
+            second_opinion_until: turn.now.instant,
             asked: Vec::new(),
             ahead: BTreeMap::new(),
         }
@@ -146,15 +151,22 @@ impl Parent {
         (self.mend, self.copy_rests_until) = (true, turn.after(COPY_REST));
     }
 
-    pub fn may_copy(&self, turn: &Turn) -> bool {
-        turn.passed(self.copy_rests_until)
+    /// Whether to believe that no blocks lead on from the `head` that we hold.
+    pub fn may_copy(&self, turn: &Turn, head: Option<&Head>) -> bool {
+        let barely_behind = head.is_some_and(|head| turn.now.time.since(head.time) < BARELY_BEHIND);
+        let second_opinion = !turn.passed(self.second_opinion_until);
+        turn.passed(self.copy_rests_until) && (second_opinion || !barely_behind)
+    }
+
+    pub fn refuse_copy(&mut self, turn: &mut Turn) {
+        self.second_opinion_until = turn.after(BARELY_BEHIND);
+        self.leave(turn, Offence::Slow);
     }
 
     /// Moves to the best elder that is not shunned, or else to the one that is forgiven first.
     pub fn leave(&mut self, turn: &mut Turn, offence: Offence) {
         self.shun(turn, self.server, offence);
-        let forgiven =
-            |elder: &&ServerId| self.shunned.get(elder).map(|shun| shun.until).max(Some(turn.now.instant));
+        let forgiven = |elder: &&ServerId| self.forgiven_at(turn, **elder).max(turn.now.instant);
         self.adopt(*self.elders.iter().min_by_key(forgiven).expect("a ring has other members"));
     }
 
@@ -174,7 +186,12 @@ impl Parent {
     }
 
     fn shuns(&self, turn: &Turn, server: ServerId) -> bool {
-        self.shunned.get(&server).is_some_and(|shun| !turn.passed(shun.until))
+        !turn.passed(self.forgiven_at(turn, server))
+    }
+
+    fn forgiven_at(&self, turn: &Turn, server: ServerId) -> Instant {
+        let shunned_until = self.shunned.get(&server).map(|shun| shun.until).unwrap_or_default();
+        shunned_until.max(turn.shared.liars.forgiven_at(server))
     }
 
     pub fn deadline(&self) -> Instant {
@@ -186,6 +203,9 @@ impl Parent {
     pub fn poll(&mut self, turn: &mut Turn, lineage: &mut Lineage, head: Option<&Head>) {
         let held = head.map(|head| head.height);
         self.judge(turn, lineage, held);
+        if turn.is_liar(self.server) && self.elders.iter().any(|elder| !self.shuns(turn, *elder)) {
+            self.leave(turn, Offence::Lied);
+        }
         let beat = turn.passed(self.beat);
         if beat {
             self.beat = turn.after(BEAT);
@@ -273,10 +293,7 @@ impl Parent {
                 self.adopt(witness);
                 self.unsettle(turn);
             }
-            Err(why) => {
-                turn.blame(witness, why);
-                self.shun(turn, witness, Offence::Lied);
-            }
+            Err(why) => turn.blame(witness, why),
         }
     }
 }

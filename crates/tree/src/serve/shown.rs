@@ -20,11 +20,12 @@ pub struct Shown {
 }
 
 impl Shown {
-    /// What this link was shown, if `newest` is a later head of the same members.
+    /// What this link was shown, if `newest` is a later head of the same epoch. Readers refuse the head that
+    /// split a ring, once they know of the halves.
     pub fn before(&self, link: Link, newest: &Snapshot) -> Option<&Snapshot> {
         self.snapshots.get(&link.number).filter(|shown| {
             shown.certificate.position() < newest.certificate.position()
-                && shown.lineage.committee().epoch == newest.lineage.committee().epoch
+                && shown.certificate.head.epoch == newest.lineage.committee().epoch
         })
     }
 

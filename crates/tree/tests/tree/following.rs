@@ -135,6 +135,60 @@ fn a_parent_that_keeps_sending_us_to_copy_is_left() {
 }
 
 #[test]
+fn a_parent_that_would_send_us_to_copy_and_then_stall_holds_nobody_up() {
+    let mut world = World::new(1);
+    world.run(ms(10_000));
+    world.run_busy(ms(200));
+    world.meddler = Box::new(|from, _, message| {
+        match between_holders(message).filter(|_| from == ServerId(0)) {
+            Some(ToHolder::Push(push)) => push.blocks.clear(),
+            Some(ToHolder::Pinned(_)) => return None,
+            _ => {}
+        }
+        Some(ms(0))
+    });
+    world.run_busy(ms(300));
+    assert!(world.is_current(world.ranked(HOME)[0]));
+}
+
+#[test]
+fn a_parent_that_forges_a_chunk_is_left_though_its_pushes_are_true() {
+    let mut world = World::new(1);
+    let (parent, child) = (ServerId(0), world.ranked(HOME)[0]);
+    world.save("a", b"true");
+    world.run(ms(100));
+    world.meddler = Box::new(move |from, _, message| {
+        if let Some(ToHolder::Chunks(_, chunks)) = between_holders(message).filter(|_| from == parent) {
+            chunks[0].1 = Some(b"false".to_vec().into());
+        }
+        Some(ms(0))
+    });
+    assert_eq!(world.cat(child, "a"), b"true");
+    world.run_busy(ms(2500));
+    world.sent.clear();
+    world.run_busy(ms(2000));
+    assert!(world.is_current(child) && !edges(&world).contains(&(parent, child)));
+}
+
+#[test]
+fn a_child_mends_from_the_blocks_that_its_parent_has_room_for_and_else_copies() {
+    for (room, copies) in [(1 << 20, false), (2000, true)] {
+        let mut world = World::new(4);
+        let [parent, child] = [0, 1].map(|rank| world.ranked(HOME)[rank]);
+        world.keep(parent, room);
+        world.run(ms(10_000));
+        world.meddler = Box::new(move |_, to, _| (to != child).then_some(ms(0)));
+        world.run_busy(ms(1200));
+        world.sent.clear();
+        let is_witness = |message: &mut _| matches!(between_holders(message), Some(ToHolder::Compared(_)));
+        world.meddler = Box::new(move |_, _, message| (!is_witness(message)).then_some(ms(0)));
+        world.run_busy(ms(1000));
+        assert!(world.is_current(child));
+        assert_eq!(world.traffic().any(|(.., sent)| matches!(sent, ToHolder::Pin(_))), copies);
+    }
+}
+
+#[test]
 fn followers_settle_down_when_every_parent_is_slow() {
     let mut world = World::new(1);
     world.meddler = Box::new(|_, _, message| {

@@ -102,6 +102,18 @@ fn a_link_is_shown_a_new_head_only_when_a_read_needs_it() {
 }
 
 #[test]
+fn a_link_is_not_shown_the_head_that_ended_an_epoch_once_the_next_has_one() {
+    let mut world = with_file(1);
+    let server = world.ranked(HOME)[0];
+    world.rekey(ServerId(1));
+    world.run(ms(30));
+    assert_eq!(world.served(server), Some(world.ring.height()));
+    world.save("b", b"later");
+    world.run(ms(30));
+    assert_eq!(world.served(server), Some(world.ring.height()));
+}
+
+#[test]
 fn a_read_just_after_a_save_does_not_wait_out_the_members_pace() {
     let mut world = with_file(1);
     world.save("a", b"second");

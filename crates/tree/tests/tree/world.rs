@@ -150,6 +150,11 @@ impl World {
             .insert(me, Holder::new(context, &Recovered { snapshots, records: Vec::new() }, self.now()));
     }
 
+    pub fn keep(&mut self, server: ServerId, block_bytes: usize) {
+        let holder = self.holders.remove(&server).unwrap();
+        self.holders.insert(server, holder.keeping(block_bytes));
+    }
+
     pub fn wipe(&mut self, server: ServerId) {
         self.disks.insert(server, Arc::default());
         self.restart(server);
