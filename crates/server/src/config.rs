@@ -7,10 +7,9 @@ use keel_depot::Periods;
 use keel_proof::Role;
 use serde::{Deserialize, Serialize};
 
-const GIB: u64 = 1 << 30;
+use crate::memory::Shares;
 
-/// About what the connection of a quiet client takes.
-const CLIENT_BYTES: u64 = 32 * 1024;
+const GIB: u64 = 1 << 30;
 
 #[derive(Clone, Debug, PartialEq, Eq, Deserialize, Serialize)]
 #[serde(default, deny_unknown_fields)]
@@ -25,7 +24,7 @@ pub struct Config {
     pub sync_ms: u64,
     /// Disk for cached content.
     pub cache_bytes: u64,
-    /// Sizes the queues and the caches in memory. 0 is 1 GiB.
+    /// A secondary's limit, from 100 MB up. On a primary it only sizes the queues and caches. 0 is 1 GiB.
     pub memory_bytes: u64,
     /// Threads for the network and for checking signatures. 0 chooses by role and by the machine.
     pub threads: usize,
@@ -71,19 +70,8 @@ impl Config {
         std::thread::available_parallelism().map_or(1, NonZero::get).min(wanted)
     }
 
-    /// For the messages that wait for one part, from servers or from clients.
-    pub(crate) fn queue_bytes(&self) -> usize {
-        usize::try_from(self.memory() / 16).unwrap_or(usize::MAX)
-    }
-
-    /// For the replies that clients have not yet read.
-    pub(crate) fn reply_bytes(&self) -> usize {
-        usize::try_from(self.memory() / 4).unwrap_or(usize::MAX)
-    }
-
-    /// A quarter of the open files is kept for the disk and for other servers.
-    pub(crate) fn most_clients(&self, open_files: u64) -> usize {
-        usize::try_from((self.memory() / CLIENT_BYTES).min(open_files / 4 * 3)).unwrap_or(usize::MAX)
+    pub(crate) fn memory(&self, role: Role) -> Shares {
+        Shares::of(if self.memory_bytes == 0 { GIB } else { self.memory_bytes }, role)
     }
 
     pub(crate) fn periods(&self) -> Periods {
@@ -97,13 +85,9 @@ impl Config {
     pub(crate) fn store(&self, role: Role) -> keel_store::Config {
         keel_store::Config {
             cache_bytes: self.cache_bytes,
-            memory_bytes: self.memory() / 8 * 3,
+            memory_bytes: self.memory(role).store,
             sync_delay: self.sync_time(),
             ..keel_store::Config::new(role)
         }
-    }
-
-    fn memory(&self) -> u64 {
-        if self.memory_bytes == 0 { GIB } else { self.memory_bytes }
     }
 }

@@ -10,6 +10,7 @@ mod error;
 mod folder;
 mod intake;
 mod mailbox;
+mod memory;
 mod monitor;
 mod process;
 mod server;

@@ -57,3 +57,11 @@ pub fn raise_file_limit() -> u64 {
     let _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
     getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX)
 }
+
+/// The allocator asks for them, and each is then resident whole, however little of it is used.
+pub(crate) fn refuse_huge_pages() {
+    #[cfg(target_os = "linux")]
+    if let Err(error) = rustix::thread::disable_transparent_huge_pages(true) {
+        tracing::warn!("cannot do without huge pages, so memory may exceed its limit: {error}");
+    }
+}

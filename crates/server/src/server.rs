@@ -17,7 +17,9 @@ use crate::driver::{Clock, Driver};
 use crate::intake::Intake;
 use crate::mailbox::Mailboxes;
 use crate::monitor::Monitor;
-use crate::process::{NETWORK_THREAD, raise_file_limit, report_panics, survive_file_size_limit};
+use crate::process::{
+    NETWORK_THREAD, raise_file_limit, refuse_huge_pages, report_panics, survive_file_size_limit,
+};
 use crate::signer::Signer;
 use crate::world::World;
 use crate::{Config, Counters, Error, Folder};
@@ -56,7 +58,10 @@ impl Server {
             (folder.config()?, folder.identity()?, Arc::new(folder.directory()?));
         let me = directory.servers.values().find(|server| server.identity == identity.public());
         let me = me.ok_or(Error::NotListed(identity.public()))?.clone();
-        let open_files = raise_file_limit();
+        let (open_files, memory) = (raise_file_limit(), config.memory(me.role));
+        if !memory.huge_pages {
+            refuse_huge_pages();
+        }
         let (stop, fatal) = mpsc::channel();
         report_panics(stop.clone());
 
@@ -65,7 +70,7 @@ impl Server {
         survive_file_size_limit();
 
         let verifier = Verifier::default();
-        let mailboxes = Arc::new(Mailboxes::new(parts(me.role), config.queue_bytes()));
+        let mailboxes = Arc::new(Mailboxes::new(parts(me.role), memory.queue));
         let report = completions(Arc::clone(&mailboxes), stop.clone());
         let (store, recovered) =
             Store::open(&folder.data(), &config.store(me.role), &directory, &verifier, report)?;
@@ -75,7 +80,9 @@ impl Server {
         let (listener, metrics) = (listen(address)?, config.metrics.as_deref().map(listen).transpose()?);
         let endpoint = Endpoint::server(directory.cluster, &identity, &me);
         let network = Arc::new(Network::new(endpoint, Arc::clone(&directory), hooks.wan));
-        network.limit_clients(config.most_clients(open_files), config.reply_bytes());
+        // A quarter of the open files is kept for the disk and for other servers.
+        let connections = usize::try_from(open_files / 4 * 3).unwrap_or(usize::MAX);
+        network.limit_clients(memory.clients.min(connections), memory.replies);
         drop(entered);
 
         let counters = Counters::new(Arc::clone(&network));
@@ -169,7 +176,10 @@ fn machine(
 ) -> Box<dyn Machine> {
     match part {
         Part::Ring => Box::new(keel_ring::Primary::new(context, recovered, now)),
-        Part::Tree => Box::new(keel_tree::Holder::new(context, recovered, now)),
+        Part::Tree => {
+            let memory = config.memory(context.directory.servers[&context.me].role);
+            Box::new(keel_tree::Holder::new(context, recovered, now).keeping(memory.blocks))
+        }
         Part::Depot => Box::new(keel_depot::Depot::new(context, now, config.periods())),
     }
 }

@@ -1,0 +1,76 @@
+//! How a server shares out the memory that its operator gives it.
+//!
+//! A secondary's shares add up to less than that, so it keeps within it. A primary's only size its caches and
+//! queues: it must hold what it has yet to certify and store, and let in every user who saves.
+
+use keel_proof::Role;
+
+const MIB: u64 = 1 << 20;
+
+/// What a secondary takes before it caches anything: the program, its threads, its links to other servers,
+/// what it remembers of signatures, and the changes since its last checkpoint.
+const BASE: u64 = 64 * MIB;
+/// What a secondary shares out, however little it is given.
+const LEAST: u64 = 16 * MIB;
+
+/// About what the connection of a quiet client takes.
+const CLIENT_BYTES: u64 = 32 * 1024;
+
+/// Huge pages spare a little CPU, and leave some 40 MB unused.
+const HUGE_PAGES_FROM: u64 = 512 * MIB;
+
+/// In bytes, but for `clients`.
+pub(crate) struct Shares {
+    /// For the store's caches and buffers.
+    pub store: u64,
+    /// For the replies that clients have not yet read.
+    pub replies: usize,
+    /// For the messages that wait for one part, from servers or from clients. Content has half as much again.
+    pub queue: usize,
+    /// For recent blocks, as encoded. Decoded, they take up to twice that.
+    pub blocks: usize,
+    /// How many may be connected.
+    pub clients: usize,
+    pub huge_pages: bool,
+}
+
+impl Shares {
+    pub fn of(memory: u64, role: Role) -> Self {
+        let size = |bytes| usize::try_from(bytes).unwrap_or(usize::MAX);
+        match role {
+            Role::Primary => Self {
+                store: memory / 8 * 3,
+                replies: size(memory / 4),
+                queue: size(memory / 16),
+                blocks: usize::MAX,
+                clients: size(memory / CLIENT_BYTES),
+                huge_pages: true,
+            },
+            Role::Secondary => {
+                let part = memory.saturating_sub(BASE).max(LEAST) / 64;
+                Self {
+                    store: 24 * part,
+                    replies: size(8 * part),
+                    queue: size(2 * part),
+                    blocks: size(3 * part),
+                    clients: size(12 * part / CLIENT_BYTES),
+                    huge_pages: memory >= HUGE_PAGES_FROM,
+                }
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_secondarys_shares_leave_an_eighth_to_spare() {
+        for memory in [BASE + LEAST, 100_000_000, 1 << 30, 1 << 36] {
+            let Shares { store, replies, queue, blocks, clients, .. } = Shares::of(memory, Role::Secondary);
+            let all = store + (replies + 3 * queue + 2 * blocks) as u64 + clients as u64 * CLIENT_BYTES;
+            assert!(all <= (memory - BASE) / 8 * 7, "{memory}");
+        }
+    }
+}
