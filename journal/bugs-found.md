@@ -463,3 +463,27 @@ profile before each request and writes it before each answer, with one write for
 - **Likely cause.** The test gives boto3 0.6 s a request, and boto3 stops retrying after about 36 timeouts. Three clusters side by side all
   failed together, with 46 to 52 timeouts each, and then all passed together, with 3 to 5. With no fault at all, a GET took up to 846 ms.
 - **Fix.** None. The test is unchanged.
+- **Test.** None reproduces it.
+
+## Liars that were caught went on being waited for
+
+- **Symptom.** `cargo xtask sim caches "2 members: Lie"`: followers last trailed 3.1 s after the fault. No answer was wrong.
+- **Cause.** The ring changed view to fetch a "stray" that its members had just caught forging. Besides, a follower that had caught its
+  parent forging a chunk kept it as its parent, and one push with its blocks left out could send a current follower to copy from the liar.
+- **Fix.** Each part remembers its liars across rings (`machine/src/liars.rs`). A current follower asks a second elder before it copies.
+- **Test.** `members_caught_lying_get_no_change_of_view_and_keep_no_children` in `crates/sim/tests/trials.rs`, and
+  `a_parent_that_forges_a_chunk_is_left_though_its_pushes_are_true` and `a_parent_that_would_send_us_to_copy_and_then_stall_holds_nobody_up`.
+
+## Two slow followers covered for each other
+
+- **Symptom.** `cargo xtask sim caches "2 of 4: SlowFeed 300"`: a p99 of 377 ms at the site with no member, for good.
+- **Cause.** A late server loses standing only if another answers in time, and the other that was asked was as slow.
+- **Fix.** There, a late read goes next to the nearest member (`client/src/core/route.rs`).
+- **Test.** `a_site_with_no_member_gets_past_two_followers_that_fetch_late` in `crates/sim/tests/trials.rs`.
+
+## A link was shown the head that had ended an epoch
+
+- **Symptom.** Found by reading. For up to 250 ms after a split, a server could answer under the head that made it, which readers refuse.
+- **Cause.** That head's lineage already has the next epoch, and lineages were what `tree/src/serve/shown.rs` compared.
+- **Fix.** The older head must itself be of the newest epoch.
+- **Test.** `a_link_is_not_shown_the_head_that_ended_an_epoch_once_the_next_has_one`.

@@ -74,10 +74,27 @@ a lighter load it was 30 to 32 with pulls and 9 [with none](pushing-or-pulling-c
 keeps the kernel's BBR, and BBR [all but stops for 2% of the time](overload-and-pacing.md). Small content now goes on the lane of batches.
 That is a guess from those two facts; it has not been measured.
 
-## Still missed
+## The last two rows
 
-- Both followers of *every* site feeding 300 ms late. Their hits are quick and their misses beat the hedge, so they keep their standing.
-- Two lying members: a follower last trailed 3.1 s after the fault, against 3. We think that it first left the liar as merely slow, and
-  tried it again.
+The table above is of the code before this section. Two of its rows missed, and now none does.
 
-So the command exits non-zero.
+**Both followers feeding 300 ms late: 377 became 185.** At the site with no member, a late read went to the second follower, which
+was as slow. So the first one's late answer always won, and nothing counted against it. Counting a late answer as a miss would scatter
+a site's reads in any general slowdown, so we did not build that. Now a late read at such a site goes straight to the nearest member.
+That gave 207. The rest was a double count: the slack was learnt from waits that included the fetch, which is allowed for by itself.
+
+**Two lying members: 3.1 s became none.** We had guessed that a follower left the liar as merely slow, and tried it again. A trace
+did show that, and we mended it twice: a lie about anything now moves a server's rings off the liar, and a current follower asks a
+second elder before it copies. The figure stayed at 3.1. What it measured was the *ring*: a liar claimed to be alone in a later view,
+and two seconds on the others changed view to fetch it, which left 400 ms between two heads. A member that was lately caught lying is
+no longer fetched. Remembering that for each ring alone mended two seeds of three, and for the whole server all.
+
+A liar that forges nothing else can still cause that pause, ever more seldom. The trial would then blame the followers, since it
+compares the stamps of heads. Such a gap between heads is also why "two members stall" now reads 2.3 s; we did not find what makes it.
+
+## A secondary's memory
+
+With a limit of 100 MB, `small-cache.toml` took 132. The shares of the limit added up to more than all of it, the recent blocks
+had 32 MiB for each ring, and nothing was set aside for the program itself. But the largest part was none of those: the allocator asks
+for huge pages, and with only those turned off it took 96, for 0.93 cores against 0.83 in one noisy run each. So a secondary with under
+512 MiB does without them, and the shares now add up (`server/src/memory.rs`).
