@@ -98,3 +98,6 @@ With a limit of 100 MB, `small-cache.toml` took 132. The shares of the limit add
 had 32 MiB for each ring, and nothing was set aside for the program itself. But the largest part was none of those: the allocator asks
 for huge pages, and with only those turned off it took 96, for 0.93 cores against 0.83 in one noisy run each. So a secondary with under
 512 MiB does without them, and the shares now add up (`server/src/memory.rs`).
+
+Side by side at `--load 0.4`, 109 MB became 83, with the same waits. At the full load on a machine that could carry neither, 137 became
+107. So it is a budget and not yet a guarantee. We think that the rest is in the queues whose bounds are fixed, and did not look.
