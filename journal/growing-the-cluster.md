@@ -73,3 +73,13 @@ calls the same function. The busiest group's share of the updates, worked out fr
 
 So even with 1,200 projects the second doubling can give at most 1.73 times, if a group's cost is in step with its updates. A name
 cannot foretell a project's load. Evening that out is left to the operator, who can move and split rings.
+
+## Wrong guesses, and what is left
+
+- We expected a primary's cores to limit the updates. With 8, 16 and 32 primaries none used more than 2.4 of its 8. What gave way was
+  always the busiest home's saves, at about 100 to 140 MB/s from its leader. Having members pass blocks on would spare the leader,
+  for one more hop. It is not built, and we have not shown that the leader's link is the cause.
+- We expected 1,000 processes to fit on 16 machines, since they idle on 25 cores. At peak they take 91, against 41 for 72 processes.
+- A client's budgets for hedges and retries were sized for a lab's gateway. With 12,000 separate clients at peak on 8 primaries, each has a
+  full reserve, and a slow moment became a lasting collapse. With 24 primaries it did not. A client that has seen little
+  should probably start with little to spend. That is not tried.
