@@ -487,3 +487,10 @@ profile before each request and writes it before each answer, with one write for
 - **Cause.** That head's lineage already has the next epoch, and lineages were what `tree/src/serve/shown.rs` compared.
 - **Fix.** The older head must itself be of the newest epoch.
 - **Test.** `a_link_is_not_shown_the_head_that_ended_an_epoch_once_the_next_has_one`.
+
+## A follower went back to the member that had starved its parent
+
+- **Symptom.** When the secondaries' ranking got a new hash, a follower was still behind three seconds after its site's member began to delay pushes.
+- **Cause.** It left its parent, moved up to that member on its word, and then allowed it a doubled lag. The old ids had been lucky in their timing.
+- **Fix.** A parent that a follower moves up to is on probation, and may trail by only 100 ms.
+- **Test.** `a_parent_that_withholds_or_trails_is_left_within_three_seconds` in `crates/tree/tests/tree/following.rs`, unchanged.
