@@ -25,7 +25,7 @@ the day it was written, and [docs/benchmarks.md](../docs/benchmarks.md) has the 
 - [The S3 gateway](the-s3-gateway.md): versions and retries, with no state of its own
 
 **The disk**
-- [The Merkle map](the-merkle-map.md): how wide a node is, and how it is freed
+- [The Merkle map](the-merkle-map.md), and [the map on disk](the-map-on-disk.md): how wide a node is, and where it is kept
 - [The store](the-store.md), and [one file for a vote](one-file-for-a-vote.md): what a sync waits for
 - [Copying a state](copying-a-state.md): when the descent may stop
 - [Collecting abandoned uploads](collecting-abandoned-uploads.md), and [expiring versions](expiring-and-collecting.md): getting space back

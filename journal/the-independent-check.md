@@ -7,7 +7,7 @@ a starved machine. Two bugs in uploads came of that, and some weak spots that ar
 
 ## The promises
 
-From the brief, the README and `docs/`. The rules are functions in `audit/check.py`.
+From what Keel was asked to do, the README and `docs/`. The rules are functions in `audit/check.py`.
 
 | promise | made in | judged by |
 |---|---|---|
