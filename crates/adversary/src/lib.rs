@@ -33,6 +33,8 @@ pub enum Attack {
     ReplayOld,
     /// Delays the rings that it leads: by this much, or else by the most that does not get it deposed.
     SlowLeader { delay: Option<Duration> },
+    /// Searches for that delay too, but takes no warning short of a complaint.
+    RashLeader,
     /// Ignores a tenth of the users.
     Censor,
     /// Keeps its proposals from f members of each ring that it leads.

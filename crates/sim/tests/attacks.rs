@@ -92,6 +92,14 @@ fn a_leader_that_searches_keeps_its_place_only_by_staying_within_the_bar() {
     }
 }
 
+/// It uses up the members' patience, so it may lose its place.
+#[test]
+fn a_leader_that_searches_rashly_stays_within_the_bar_too() {
+    for faults in [1, 2] {
+        withstand(1, Attack::RashLeader, faults, LONG);
+    }
+}
+
 #[test]
 fn no_fixed_delay_gets_past_the_bar() {
     withstand_each(&[100, 150, 200, 2000].map(slow_leader));

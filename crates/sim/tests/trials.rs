@@ -29,6 +29,11 @@ fn a_leader_gets_to_sit_on_under_one_save_in_a_hundred() {
 }
 
 #[test]
+fn so_does_one_that_searches_rashly() {
+    meets_its_bar("slow, searching rashly", 1, 15);
+}
+
+#[test]
 fn an_equivocators_honest_successor_keeps_its_place() {
     meets_its_bar("equivocate", 1, 4);
 }

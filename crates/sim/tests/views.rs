@@ -130,7 +130,7 @@ fn a_leader_cannot_keep_its_stretch_by_making_some_blocks_slow() {
     }
 }
 
-/// A server that finds three leaders late takes itself for the slow one. But they may be a liar in each ring.
+/// A server that finds three leaders late must not take itself for the slow one: there may be a liar in each ring.
 #[test]
 fn leaders_that_stall_together_do_not_excuse_each_other_for_long() {
     let mut sim = Sim::new(0, Shape { projects: 6, ..Shape::tolerating(2) }, Detail::Faults);

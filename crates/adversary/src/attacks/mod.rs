@@ -26,6 +26,7 @@ pub(crate) fn tactic(attack: Attack) -> Box<dyn Tactic> {
         Attack::SlowFeed { delay } => Box::new(withhold::Slow::new(Part::Tree, delay)),
         Attack::SlowRelay { delay } => Box::new(withhold::Slow::new(Part::Depot, delay)),
         Attack::SlowLeader { delay } => Box::new(slow_leader::SlowLeader::new(delay)),
+        Attack::RashLeader => Box::new(slow_leader::SlowLeader::rash()),
         Attack::Lie => Box::<lie::Lie>::default(),
         Attack::Mutate => Box::new(mutate::Mutate),
         Attack::Equivocate => Box::<equivocate::Equivocate>::default(),

@@ -2,7 +2,7 @@
 //!
 //! - It holds back all that it says in the rings it leads: proposals, and the votes that would betray them.
 //! - Unless the delay is fixed, it lengthens it until members complain, and then stays just below that.
-//!   A member that forwards a request twice is losing patience, so from then on it goes gently.
+//!   A member that forwards a request twice is losing patience, so from then on it goes gently, unless it is rash.
 //! - While searching it also sits on every request that no other member has shown it, since no clock runs
 //!   on those, and takes one up the moment that a member forwards it.
 //! - Its accomplices never complain.
@@ -30,6 +30,7 @@ const MEMORY: Duration = Duration::from_secs(10);
 
 pub(super) struct SlowLeader {
     fixed: Option<Duration>,
+    rash: bool,
     rings: BTreeMap<RingId, Throttle>,
     requests: BTreeMap<RequestId, Seen>,
     swept: Instant,
@@ -102,7 +103,17 @@ impl Tactic for SlowLeader {
 
 impl SlowLeader {
     pub fn new(fixed: Option<Duration>) -> Self {
-        Self { fixed, rings: BTreeMap::new(), requests: BTreeMap::new(), swept: Instant::default() }
+        Self {
+            fixed,
+            rash: false,
+            rings: BTreeMap::new(),
+            requests: BTreeMap::new(),
+            swept: Instant::default(),
+        }
+    }
+
+    pub fn rash() -> Self {
+        Self { rash: true, ..Self::new(None) }
     }
 
     fn sit_on(
@@ -117,7 +128,7 @@ impl SlowLeader {
         let seen = self.requests.entry(id).or_insert(fresh);
         if !matches!(message, Message::Ring(ToRing::Submit { .. })) {
             let again = seen.forwarded_by.contains(&from);
-            self.rings.entry(ring).and_modify(|throttle| throttle.warned |= again);
+            self.rings.entry(ring).and_modify(|throttle| throttle.warned |= again && !self.rash);
             seen.forwarded_by.extend((!again).then_some(from));
             scene.own.for_machine.extend(seen.sat_on.take());
         } else if seen.forwarded_by.is_empty() {

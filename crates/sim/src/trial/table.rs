@@ -53,6 +53,7 @@ pub fn rows() -> Vec<Row> {
     vec![
         row("no fault", Fault::None, unshaken as fn(&Figures) -> bool),
         row("slow, searching", Fault::Leaders(Attack::SlowLeader { delay: None }), attacked),
+        row("slow, searching rashly", Fault::Leaders(Attack::RashLeader), attacked),
         row("slow by 100 ms", slow(100), attacked),
         row("slow by 200 ms", slow(200), attacked),
         row("slow by 300 ms", slow(300), attacked),
