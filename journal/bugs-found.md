@@ -50,6 +50,7 @@
   collects nothing, so one empty file would have stopped collection in its ring for good.
 - **Fix.** A walk of empty content names no chunk.
 - **Test.** `an_abandoned_upload_is_collected_by_the_rings_time_and_by_no_clock`, in the same file, now saves one.
+
 ## A ring stopped for good after a restart during a change of view
 
 - **Symptom.** In about 1 storm of 500, with f members silent, the others waited for ever for a view to begin.
@@ -102,6 +103,7 @@
   the log alone could not prove the epoch.
 - **Fix.** Every start logs the lineage first.
 - **Test.** `an_epoch_learnt_from_a_copied_state_outlives_that_state` in `crates/sim/tests/restarts.rs`.
+
 ## Nine that were found by reading the ring as an attacker
 
 The storms had missed all of them, since no planned attack sends just these messages. Most of the tests are in
@@ -201,6 +203,7 @@ The storms had missed all of them, since no planned attack sends just these mess
   Pins are the one action that a restart does not keep.
 - **Fix.** They are passed on at the first step, before the depot hears of any ring.
 - **Test.** `it_is_spared_after_a_restart_too` in `crates/sim/tests/retention.rs`.
+
 ## boto3 gave up on a write while leaders died
 
 - **Symptom.** On two crowded cores, a client that waits 0.6 s for each reply ended with a read timeout. Nothing wrong was seen.
@@ -210,6 +213,7 @@ The storms had missed all of them, since no planned attack sends just these mess
 - **Fix.** A retry whose earlier attempt turns out saved is answered at once, and a settled attempt is forgotten. The test
   lost its shared budget of retries at the same time. A review found that less strict, so the budget is back.
 - **Test.** `test_a_counter_is_exact_while_leaders_die` in `crates/s3/tests/test_faults.py`.
+
 ## An offshoot's members took their own vote for a rolled-back disk
 
 - **Symptom.** In 2 storms of 150, saves did not resume after a split: honest members had given up their keys.
@@ -262,6 +266,7 @@ The storms had missed all of them, since no planned attack sends just these mess
   not be verified. The first guess, that a sender forgot a succession, was wrong. By the code, an offer of a copy had the same flaw.
 - **Fix.** A tip that leaves out successions that we lack is ignored. A liar gains nothing by it that silence would not give.
 - **Test.** `an_answer_to_what_was_asked_before_a_restart_blames_nobody` in `crates/tree/tests/tree/following.rs`.
+
 ## The simulator held a save against members that had not ordered it
 
 - **Symptom.** Seed 5709 broke "saved content is on 2f+1 disks": two of epoch 1's four members lacked a large file.
@@ -272,6 +277,8 @@ The storms had missed all of them, since no planned attack sends just these mess
 - **Fix.** The checker starts from the epoch of the block that holds the request. And every storm now ends with a demand
   that it did not make before: within a minute, 2f+1 of the *present* members have every saved file.
 - **Test.** `a_save_that_is_told_of_after_a_handover_rests_on_the_members_that_ordered_it` in `crates/sim/tests/seats/`.
+- **Test.** `a_save_that_is_told_of_after_a_handover_rests_on_the_members_that_ordered_it` in `crates/sim/tests/seats.rs`.
+
 ## A ring that prepared for long without committing stopped for good
 
 - **Symptom.** Seed 12234: after the network had healed, leader after leader was deposed, and nobody else voted for its blocks.
@@ -358,11 +365,6 @@ is unchanged.
 - **Cause.** Only the leader looked at its disk. The others took the request in, and could propose it as leaders.
 - **Fix.** A full member declines content from a client, and takes it only from another member.
 - **Test.** `small_content_goes_past_a_full_leader_and_is_declined_once_all_are_full` in `crates/sim/tests/content.rs`.
-
-## Still open: seed 61716
-
-Of seeds 0 to 99,999, this one fails. After its storm, a `replay_old` liar leads and keeps its place, while the others fetch blocks
-over and over, and six saves in a row take more than the 8.5 s allowed. No answer is wrong. The cause is not known.
 
 ## A gateway forgot what its user had seen
 
@@ -494,3 +496,20 @@ profile before each request and writes it before each answer, with one write for
 - **Cause.** It left its parent, moved up to that member on its word, and then allowed it a doubled lag. The old ids had been lucky in their timing.
 - **Fix.** A parent that a follower moves up to is on probation, and may trail by only 100 ms.
 - **Test.** `a_parent_that_withholds_or_trails_is_left_within_three_seconds` in `crates/tree/tests/tree/following.rs`, unchanged.
+- **Test.** `a_joiner_that_refuses_is_asked_again_for_a_while` and `a_drained_server_is_seated_again_only_if_no_other_can_be` in `crates/sim/tests/seats.rs`.
+
+## A liar could be convicted only once
+
+- **Symptom.** Found by reading. A member that had been caught voting twice, and then changed its key, could do it again and
+  still be asked to lead. In the catalog it needed to do nothing, since every epoch changes the keys.
+- **Cause.** A conviction lapses with the key, but the first proof against a member kept out every later one.
+- **Fix.** A later epoch's proof takes its place (`ring/src/seat/evidence.rs`).
+- **Test.** `a_liar_is_convicted_again_in_a_later_epoch_and_only_once_in_each`, and the planted bug `evidence-only-once`.
+
+## A leader that lay low for five seconds could sit on three saves in a hundred
+
+- **Symptom.** Found by reading, and shown on the client's rule alone: no attacker in the simulator does this.
+- **Cause.** Only a relapse within 5 s of a release earned the long probation. One just after that earned 5 s again, so a leader
+  could sit on a busy client's open saves, some 300 ms of them, every 10 s.
+- **Fix.** Releases are at least 30 s apart, unless the delay turns out not to be the leader's doing (`client/src/core/probation.rs`).
+- **Test.** `however_long_it_lies_low_a_leader_sits_on_at_most_one_save_in_a_hundred`, and `watch-lying-low-shortens-probation`.

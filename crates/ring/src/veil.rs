@@ -55,3 +55,43 @@ fn commit_that_follows(statement: &Statement) -> Option<Hash> {
     let Claim::Vote(Phase::Prepare, ballot) = statement.claim else { return None };
     Some(Statement { claim: Claim::Vote(Phase::Commit, ballot), ..*statement }.digest())
 }
+
+#[cfg(test)]
+mod tests {
+    use keel_proof::{Ballot, ClusterId, Epoch, Height, Position, RingId, View, encode};
+
+    use super::*;
+
+    fn vote(phase: Phase, height: u64) -> Statement {
+        let position = Position { view: View(0), height: Height(height) };
+        let claim = Claim::Vote(phase, Ballot { position, head: Hash::default() });
+        Statement { cluster: ClusterId(Hash::default()), ring: RingId(1), epoch: Epoch(0), claim }
+    }
+
+    /// The bytes of the paths of the statements, and of the commits that follow the prepares among them.
+    fn paths(seed: u8, statements: &[Statement]) -> [Vec<Vec<u8>>; 2] {
+        let mut veiled = Veiled::default();
+        let (_, open) = veiled.cover(&SecretKey::from_seed([seed; 32]), &Vec::from_iter(statements));
+        [open.iter().map(encode).collect(), veiled.signing.iter().map(|(_, path)| encode(path)).collect()]
+    }
+
+    /// A path begins with its length, the side of the first sibling, and that sibling.
+    fn sibling(path: &[u8]) -> &[u8] {
+        &path[5..37]
+    }
+
+    /// In trees of every shape, so that odd nodes are carried up at every level.
+    #[test]
+    fn no_other_path_gives_away_the_sibling_of_a_commit() {
+        for (prepares, others) in (1..=9).flat_map(|prepares| (0..=8).map(move |others| (prepares, others))) {
+            let others = (0..others).map(|n| vote(Phase::Commit, 100 + n));
+            let statements = Vec::from_iter(others.chain((0..prepares).map(|n| vote(Phase::Prepare, n))));
+            let ([open, commits], [_, guessed]) = (paths(1, &statements), paths(2, &statements));
+            for (withheld, guess) in commits.iter().zip(&guessed) {
+                assert_ne!(sibling(withheld), sibling(guess));
+                let shown = open.iter().chain(commits.iter().filter(|path| *path != withheld));
+                assert!(shown.flat_map(|path| path.windows(32)).all(|hash| hash != sibling(withheld)));
+            }
+        }
+    }
+}

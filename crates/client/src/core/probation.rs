@@ -4,8 +4,8 @@
 //! a witness too, whoever leads it, since the next may be an accomplice. If one is sat on even so, they go to all.
 //!
 //! Letting that lapse would not do: a busy client has many saves open by the time it finds out that the leader
-//! is at it again. So one save goes alone first, as a test. A leader that passes the test and then relapses
-//! serves a hundred times as long as it takes to catch it.
+//! is at it again. So one save goes alone first, as a test. A leader can pass the test and then relapse,
+//! so releases are a hundred times as far apart as it takes to catch it, and further if it relapses at once.
 
 use std::time::Duration;
 
@@ -18,6 +18,7 @@ const SAVES_PER_TEST: [u32; 2] = [200, 1000];
 
 const TERM: Duration = Duration::from_secs(5);
 const TERM_AFTER_RELAPSE: Duration = Duration::from_secs(60);
+const BETWEEN_RELEASES: Duration = Duration::from_secs(30);
 
 #[derive(Default)]
 pub(crate) struct Probation {
@@ -56,9 +57,10 @@ impl Probation {
 
     pub fn sat_on(&mut self, now: Instant, excess: Duration, witnessed: bool) {
         let relapse = self.released.is_some_and(|at| now.since(at) < TERM);
+        let until = now + if relapse { TERM_AFTER_RELAPSE } else { TERM };
         let term = self.term.get_or_insert(Term {
             scrutiny: Scrutiny::Witnessed,
-            until: now + if relapse { TERM_AFTER_RELAPSE } else { TERM },
+            until: self.released.map_or(until, |at| until.max(at + BETWEEN_RELEASES)),
             saves_left: SAVES_PER_TEST[0],
             doubted: (!relapse).then_some(excess),
             usual: Duration::ZERO,
@@ -139,5 +141,26 @@ mod tests {
         probation.sat_on(at(6), SAT_ON, false);
         assert_eq!(tested_after(&mut probation, at(60), 10, 400), None);
         assert_eq!(probation.next_save(at(66)), Scrutiny::Test);
+    }
+
+    /// A hundred saves a second, of which those of 300 ms are open by the time that the leader is caught.
+    #[test]
+    fn however_long_it_lies_low_a_leader_sits_on_at_most_one_save_in_a_hundred() {
+        const SAVES: u64 = 300_000;
+        for lies_low_s in [0, 4, 5, 6, 10, 20, 29, 31] {
+            let (mut probation, mut free_saves, mut sat_on) = (caught(), 0, 0);
+            for now in (0..SAVES).map(|save| Instant(Duration::from_millis(10 * save))) {
+                match probation.next_save(now) {
+                    Scrutiny::Test => probation.passed_the_test(now),
+                    Scrutiny::Free => free_saves += 1,
+                    _ => {}
+                }
+                if free_saves == 100 * lies_low_s + 30 {
+                    probation.sat_on(now, SAT_ON, false);
+                    (free_saves, sat_on) = (0, sat_on + 30);
+                }
+            }
+            assert!(sat_on <= SAVES / 100, "{sat_on} after lying low for {lies_low_s} s");
+        }
     }
 }

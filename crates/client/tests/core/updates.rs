@@ -178,17 +178,38 @@ fn beyond_a_ration_a_suspects_saves_go_to_one_witness_and_then_to_all_if_late() 
     assert_eq!(stage.told(&prepared), submits(&MEMBERS));
 }
 
+fn answer_and_pause(ring: &mut Ring, stage: &mut Stage, prepared: &Prepared, sits_on_it: bool) {
+    if sits_on_it {
+        let until_shown = stage.wait();
+        stage.pass(until_shown);
+    }
+    let moment = order(ring, stage, prepared);
+    stage.reply(LEADER, answer(&moment, prepared));
+    stage.pass(Duration::from_secs(60));
+}
+
 #[test]
 fn a_save_that_was_sat_on_is_not_forgotten_with_time() {
     let mut ring = Ring::new();
     let mut stage = Stage::new(&ring, HOME, owner());
     let prepared = stage.save(&ring);
-    let until_shown = stage.wait();
-    stage.pass(until_shown);
-    let moment = order(&mut ring, &stage, &prepared);
-    stage.reply(LEADER, answer(&moment, &prepared));
-    stage.pass(Duration::from_secs(60));
+    answer_and_pause(&mut ring, &mut stage, &prepared, true);
     assert_eq!(stage.first_sends(&ring), submits(&MEMBERS));
+}
+
+#[test]
+fn probation_ends_only_if_the_save_that_goes_alone_is_not_sat_on() {
+    for (sits_on_it, told_next) in [(true, &MEMBERS[..]), (false, &[0])] {
+        let mut ring = Ring::new();
+        let mut stage = Stage::new(&ring, HOME, owner());
+        let prepared = stage.save(&ring);
+        answer_and_pause(&mut ring, &mut stage, &prepared, true);
+        let alone = (0..200).find_map(|_| {
+            Some(stage.lone_save(&ring)).filter(|prepared| stage.told(prepared) == submits(&[0]))
+        });
+        answer_and_pause(&mut ring, &mut stage, &alone.unwrap(), sits_on_it);
+        assert_eq!(stage.first_sends(&ring), submits(told_next));
+    }
 }
 
 #[test]

@@ -90,9 +90,10 @@ impl Seat {
             .is_some_and(|proof| key_in(proof.epoch) == key_in(self.term.committee.epoch))
     }
 
-    /// Keeps the first proof against each member, and passes it on.
+    /// Keeps one proof against each member, and passes it on. A later epoch's takes its place, or a liar
+    /// that had changed its key could never be convicted again.
     pub(super) fn on_evidence(&mut self, step: &mut Step, evidence: Evidence) -> Result<(), Invalid> {
-        if !self.evidence.contains_key(&evidence.culprit) {
+        if self.evidence.get(&evidence.culprit).is_none_or(|kept| kept.epoch < evidence.epoch) {
             let verified = step.context.verifier.evidence(&self.lineage, evidence.clone())?;
             self.evidence.insert(evidence.culprit, verified);
             step.out.push(Action::Notice(Notice::Misbehaved {

@@ -1,9 +1,10 @@
 //! Beyond the promise: members 0 and 1 both lie. They commit a head, and then begin a view without it.
 
 use keel_proof::Phase::{Commit, Prepare};
-use keel_proof::{Head, Lineage, ServerId, Verifier};
-use keel_wire::ring::ToMember;
+use keel_proof::{Certificate, Epoch, Head, Lineage, ServerId, Succession, Verifier, View};
+use keel_wire::ring::{Standing, ToMember, ToRing};
 
+use crate::peers::RING;
 use crate::stage::Stage;
 
 /// Those against whom the member has shown evidence that anyone can check.
@@ -63,4 +64,33 @@ fn the_two_sides_of_a_fork_name_the_liars_when_they_meet() {
     let hearsay = this_side.said().find(|message| matches!(message, ToMember::Hearsay(_)));
     that_side.hear(3, hearsay.expect("it shows its certificate").clone());
     assert_eq!(culprits(&that_side), [0, 1]);
+}
+
+/// A conviction lapses with the key, and the catalog's keys change with every epoch.
+#[test]
+fn a_liar_is_convicted_again_in_a_later_epoch_and_only_once_in_each() {
+    let mut stage = Stage::new(3);
+    let heads = [(); 3].map(|()| stage.child(&stage.peers.genesis.clone(), 0));
+    let vote_for_each = |stage: &mut Stage, epoch| {
+        for head in &heads {
+            let message = ToMember::Vote(stage.peers.vote(1, Prepare, 0, head));
+            stage.receive(1, ToRing::Member { ring: RING, epoch, message });
+        }
+    };
+    vote_for_each(&mut stage, Epoch(0));
+
+    let next = stage.peers.rules.committee.successor(View(0));
+    let successors = vec![next.clone()];
+    let last = Head { handover: Some(Head::digest_of_successors(&successors)), ..heads[0].clone() };
+    let certificate = Certificate(stage.peers.quorum(&[0, 1, 2], Commit, 0, &last));
+    let successions = vec![Succession::Handover { certificate, successors }];
+    stage.answer(&[0], Standing { successions, ..stage.standing() });
+    stage.peers.rules.committee = next.into();
+    vote_for_each(&mut stage, Epoch(1));
+
+    let shown = stage.said().filter_map(|message| match message {
+        ToMember::Evidence(proof) => Some(proof.epoch),
+        _ => None,
+    });
+    assert_eq!(Vec::from_iter(shown), [Epoch(0), Epoch(1)]);
 }

@@ -7,7 +7,7 @@ use keel_proof::Phase::Commit;
 use keel_proof::catalog::Record;
 use keel_proof::{Certificate, Command, Entry, Hash, Head, Height, Op, Order, VersionNumber, View};
 use keel_wire::Message;
-use keel_wire::ring::{Standing, ToMember, ToRing};
+use keel_wire::ring::{Echo, Standing, ToMember, ToRing};
 
 use crate::peers::{futile, key};
 use crate::stage::{MOMENT, Stage};
@@ -33,6 +33,10 @@ fn lead(stage: &mut Stage, tip: &mut Head, time: Duration) {
 /// A whole window of the leader's own requests is certified, in no time.
 fn flood(stage: &mut Stage, tip: &mut Head) {
     *tip = stage.block_of(tip, 0, vec![futile(); 400]);
+    certify(stage, tip);
+}
+
+fn certify(stage: &mut Stage, tip: &Head) {
     stage.hear(0, ToMember::Propose { view: View(0), parcel: stage.peers.parcel(&tip.hash()).unwrap() });
     for voter in stage.others() {
         stage.hear(voter, ToMember::Vote(stage.peers.vote(voter, Commit, 0, tip)));
@@ -150,4 +154,30 @@ fn under_overload_only_the_next_in_line_takes_copies() {
         }
         assert_eq!(stage.said().filter(|said| matches!(said, ToMember::Forward { .. })).count(), forwards);
     }
+}
+
+/// How long the leader gets to censor a request, while these members' echoes are seconds late.
+fn time_to_complain(late_echoes: &[u32]) -> Duration {
+    let (mut stage, mut tip) = settled();
+    let (censored, began) = (request(&mut stage), stage.now.instant);
+    stage.submit(censored);
+    while stage.complaint().is_none() && stage.now.instant.since(began) < Duration::from_secs(3) {
+        for member in late_echoes {
+            stage.receive(*member, ToRing::Pulse(Vec::new(), Echo { mine: u64::MAX, yours: Some(0) }));
+        }
+        tip = stage.child(&tip, 0);
+        certify(&mut stage, &tip);
+        stage.run_for(MOMENT / 3);
+    }
+    stage.now.instant.since(began)
+}
+
+#[test]
+fn f_liars_cannot_stretch_the_bound_with_their_echoes() {
+    assert_eq!(time_to_complain(&[0]), time_to_complain(&[]));
+}
+
+#[test]
+fn no_measurement_stretches_the_bound_by_more_than_a_second() {
+    assert_eq!(time_to_complain(&[0, 1, 2]), time_to_complain(&[]) + Duration::from_secs(1));
 }
