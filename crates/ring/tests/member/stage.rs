@@ -36,8 +36,8 @@ pub struct Stage {
     /// While set, no sync ends, and no fetch is answered.
     pub disk_is_stuck: bool,
     pub blocks_are_withheld: bool,
-    /// What the others' pulses say that they have made final, if that is more than the member has.
-    pub claimed_height: Height,
+    /// What the others' pulses say that they have made final, if not just what the member has.
+    pub claimed_height: Option<Height>,
     pub all_say_busy: bool,
     me: u32,
     member: Primary,
@@ -95,7 +95,7 @@ impl Stage {
             actions: Vec::new(),
             disk_is_stuck: false,
             blocks_are_withheld: false,
-            claimed_height: Height(0),
+            claimed_height: None,
             all_say_busy: false,
             sync: None,
             peers,
@@ -120,7 +120,8 @@ impl Stage {
     pub fn run_for(&mut self, time: Duration) {
         for _ in 0..time.div_duration_f64(STEP) as u32 {
             self.now = Now { instant: self.now.instant + STEP, time: self.now.time + STEP };
-            let certified = self.final_head().map_or(Height(0), |head| head.height).max(self.claimed_height);
+            let certified =
+                self.claimed_height.or(self.final_head().map(|head| head.height)).unwrap_or_default();
             let progress = Progress {
                 ring: RING,
                 epoch: Epoch(0),

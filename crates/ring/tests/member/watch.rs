@@ -70,6 +70,23 @@ fn a_censored_request_is_complained_of_and_relayed_to_every_member() {
     )));
 }
 
+/// The member then asks to lead itself.
+#[test]
+fn it_stops_no_clock_that_all_the_others_trail() {
+    for censors in [true, false] {
+        let (mut stage, mut tip) = settled();
+        stage.claimed_height = Some(Height(0));
+        if censors {
+            let censored = request(&mut stage);
+            stage.submit(censored);
+            lead(&mut stage, &mut tip, Duration::from_secs(1));
+        } else {
+            stage.run_for(Duration::from_secs(2));
+        }
+        assert_eq!(stage.complaint(), Some(View(3)));
+    }
+}
+
 #[test]
 fn a_request_that_the_leader_may_refuse_starts_no_clock() {
     let (mut stage, mut tip) = settled();
@@ -123,7 +140,7 @@ fn a_starved_member_gets_its_certificates_from_any_other() {
     let mut starved = Stage::new(3);
     let [_, a2] = starved.chain(0);
     starved.actions.clear();
-    starved.claimed_height = Height(2);
+    starved.claimed_height = Some(Height(2));
     starved.run_for(MOMENT);
     let certificate = Some(Certificate(starved.peers.quorum(&[0, 1, 2], Commit, 0, &a2)));
     starved.answer(&[1], Standing { certificate, ..starved.standing() });
