@@ -1,10 +1,11 @@
 //! The shape of all protocol logic: inputs in, actions out, with no IO and no clock.
 //!
-//! A server is up to three machines, its [`Part`]s. The real server gives each a thread, the simulator
+//! A server is up to three machines, its [`Part`]s. The real server runs them side by side, the simulator
 //! runs them in turn, and an adversary wraps them. Reads of the [`Disk`] are the one thing that a
 //! machine does for itself: what is read is named by its hash, so it cannot change an answer.
 //!
 //! Whoever asks servers that may be slow, as clients and secondaries do, keeps [`Hedges`] and each one's [`Standing`].
+//! [`Turns`] is the fair queue that servers and clients share, and [`Worst`] their memory of delays.
 
 #![warn(clippy::disallowed_methods, clippy::iter_over_hash_type)]
 

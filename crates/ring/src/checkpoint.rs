@@ -1,13 +1,13 @@
 //! Checkpoints bound the log. Mark it, write again all that is not yet final, store the final states,
 //! and once they are safe forget what came before the mark.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 use keel_machine::{Action, Event, Instant, Part, Snapshot, Ticket, Write};
 use keel_proof::{RingId, Time};
 
 use crate::seat::Seat;
+use crate::seats::Seats;
 use crate::step::Step;
 
 /// A restart replays about this much work. Shorter periods rewrite the same nodes more often.
@@ -43,20 +43,20 @@ impl Checkpoints {
         }
     }
 
-    pub fn tick(&mut self, step: &mut Step, seats: &BTreeMap<RingId, Seat>) {
-        let updates = seats.values().map(Seat::updates).sum();
+    pub fn tick(&mut self, step: &mut Step, seats: &Seats) {
+        let updates = seats.iter().map(Seat::updates).sum();
         if self.due.take_if(|due| *due <= step.instant() || self.updates + UPDATES <= updates).is_none() {
             return;
         }
         self.updates = updates;
         step.out.push(Action::Write(Write::Mark));
         step.log_key();
-        for seat in seats.values() {
+        for seat in seats.iter() {
             seat.restate(step);
         }
         self.last.0 += 1;
         self.marked = Some(self.last);
-        let snapshots: Vec<_> = seats.values().filter_map(Seat::snapshot).collect();
+        let snapshots: Vec<_> = seats.iter().filter_map(Seat::snapshot).collect();
         self.storing = snapshots.iter().map(|it| (it.ring(), it.certificate.head.time)).collect();
         step.out.push(Action::Checkpoint(self.last, snapshots));
     }

@@ -1,32 +1,25 @@
 //! The machine: it hands each input to the right seat, and keeps the time for all of them.
 
-use std::collections::BTreeMap;
-use std::collections::btree_map::Entry;
 use std::time::Duration;
 
-use keel_machine::{
-    Action, Context, Event, Input, Instant, Liars, Machine, Notice, Now, Peer, Recovered, Write,
-};
-use keel_proof::{Attestation, Claim, Hash, Receipt, RingId, Seal, SecretKey, ServerId};
-use keel_proof::{Epoch, Lineage, Succession, VotingKeys};
+use keel_machine::{Action, Context, Event, Input, Instant, Machine, Notice, Now, Peer, Recovered, Write};
+use keel_proof::{Attestation, Claim, Hash, Invalid, Receipt, RingId, Seal};
 use keel_wire::Message;
-use keel_wire::admin::{Doubt, Report};
+use keel_wire::admin::{Doubt, Instruction, Report};
 use keel_wire::reply::{Declined, Reply};
-use keel_wire::ring::{Echo, Progress, ToMember, ToRing};
+use keel_wire::ring::{ToMember, ToRing};
 use keel_wire::tree::ToTree;
 
 use crate::checkpoint::Checkpoints;
-use crate::drag::Drag;
-use crate::pace::Pace;
-use crate::record::{Record, SeatRecord};
+use crate::pulse;
+use crate::record::Log;
 use crate::sealer::{Audience, Pledge, Sealer};
-use crate::seat::{Bequest, Seat};
-use crate::step::{Step, delay_to, keys_from};
+use crate::seat::Seat;
+use crate::seats::Seats;
+use crate::step::{Shared, Step, keys_from};
 
 /// How often the timers are looked at.
 const TICK: Duration = Duration::from_millis(50);
-
-const PULSE: Duration = Duration::from_millis(100);
 
 /// A tick or a sync this late starts the leaders' clocks afresh. Less only adds to the drag.
 const OWN_STALL: Duration = Duration::from_millis(200);
@@ -34,9 +27,11 @@ const OWN_STALL: Duration = Duration::from_millis(200);
 /// After stepping down, for the requests that came to us to be forwarded and answered.
 const LINGER: Duration = Duration::from_millis(700);
 
+const NOT_HERE: Reply = Reply::Declined(Declined::NotHere(Vec::new()));
+
 pub struct Primary {
     shared: Shared,
-    seats: BTreeMap<RingId, Seat>,
+    seats: Seats,
     checkpoints: Checkpoints,
     next_tick: Instant,
     next_pulse: Instant,
@@ -54,164 +49,73 @@ pub struct Primary {
     doubts: Vec<Doubt>,
 }
 
-struct Shared {
-    context: Context,
-    sealer: Sealer,
-    drag: Drag,
-    liars: Liars,
-    pace: Pace,
-}
-
-impl Shared {
-    fn step<'a>(&'a mut self, now: Now, out: &'a mut Vec<Action>) -> Step<'a> {
-        Step {
-            now,
-            context: &self.context,
-            sealer: &mut self.sealer,
-            drag: &self.drag,
-            liars: &mut self.liars,
-            pace: &mut self.pace,
-            out,
-        }
-    }
-
-    fn time_echo(&mut self, now: Instant, from: ServerId, echo: Echo) {
-        if let Some(delay) = delay_to(&self.context, from) {
-            self.drag.hear(now, from, echo, delay * 2);
-        }
-    }
-
-    /// Notes how late a vote is that was pledged then, and should be sealed by now.
-    fn time_seal(&mut self, now: Instant, pledged: Instant) {
-        self.drag.lag(now, now.since(pledged + (self.context.sign_time + self.context.sync_time) * 2));
-    }
-}
-
 impl Primary {
     pub fn new(context: Context, recovered: &Recovered, now: Now) -> Self {
-        // A record that does not decode is damage, and a log with a hole in it is no log.
-        let records: Result<Vec<Record>, _> =
-            recovered.records.iter().map(|bytes| borsh::from_slice(bytes)).collect();
-        let mut seed = None;
-        let mut logs = BTreeMap::<RingId, Vec<_>>::new();
-        for record in records.unwrap_or_default() {
-            match record {
-                Record::Key(key) => seed = Some(key),
-                Record::Seat(ring, record) => logs.entry(ring).or_default().push(record),
-            }
-        }
-        let logged = |VotingKeys { rings, catalog }| VotingKeys {
-            rings: SecretKey::from_seed(rings),
-            catalog: SecretKey::from_seed(catalog),
-        };
-        let keys = seed.map_or_else(|| keys_from(context.entropy), logged);
-        let mut primary = Self {
-            checkpoints: Checkpoints::new(now.instant, Hash::of("keel/phase", &context.entropy).0[0]),
-            shared: Shared {
-                context,
-                sealer: Sealer::new(keys),
-                drag: Drag::default(),
-                liars: Liars::default(),
-                pace: Pace::default(),
-            },
-            seats: BTreeMap::new(),
+        let Log { keys, seats: logs } = Log::read(&recovered.records);
+        let key_is_new = keys.is_none();
+        let sealer = Sealer::new(keys.unwrap_or_else(|| keys_from(context.entropy)));
+        let mut checkpoints = Checkpoints::new(now.instant, Hash::of("keel/phase", &context.entropy).0[0]);
+        let mut shared = Shared::new(context, sealer);
+        // Recovery only repeats what was done before, so its actions are dropped. Pins do not last, though.
+        let mut pins = Vec::new();
+        let seats = Seats::recover(
+            &mut shared.step(now, &mut pins),
+            &recovered.snapshots,
+            logs,
+            &mut checkpoints.newborn,
+        );
+        pins.retain(|action| matches!(action, Action::Write(Write::Pin(..))));
+        Self {
+            shared,
+            seats,
+            checkpoints,
             next_tick: now.instant,
             next_pulse: now.instant,
             behind_since: None,
-            key_is_new: seed.is_none(),
+            key_is_new,
             stop_at: None,
             started: false,
-            pins: Vec::new(),
+            pins,
             doubts: Vec::new(),
-        };
-        // Recovery only repeats what was done before, so its actions are dropped. Pins do not last, though.
-        let mut repeated = Vec::new();
-        let step = &mut primary.shared.step(now, &mut repeated);
-        for snapshot in &recovered.snapshots {
-            let seat = Seat::new(step, snapshot.lineage.clone(), Some(snapshot));
-            primary.seats.insert(seat.ring(), seat);
         }
-        open_founded_seats(&mut primary.seats, step);
-        // An offshoot's log may build on a state that its parent's log leads to.
-        let mut logs: Vec<_> =
-            logs.into_iter().map(|(ring, log)| (logged_lineage(step, ring, &log), ring, log)).collect();
-        logs.sort_by_key(|(lineage, ..)| lineage.as_ref().map(|lineage| lineage.ancestors().len()));
-        for lineage in logs.iter().filter_map(|(lineage, ..)| lineage.clone()) {
-            primary.seats.entry(lineage.ring()).or_insert_with(|| Seat::new(step, lineage, None));
-        }
-        for (_, ring, log) in logs {
-            if let Some(seat) = open_seat(&mut primary.seats, step, ring) {
-                seat.recover(step, log);
-            }
-            hand_down(&mut primary.seats, step, &mut primary.checkpoints);
-        }
-        repeated.retain(|action| matches!(action, Action::Write(Write::Pin(..))));
-        Self { pins: repeated, ..primary }
     }
 
     fn on_message(&mut self, now: Now, from: Peer, message: ToRing, out: &mut Vec<Action>) {
         let step = &mut self.shared.step(now, out);
         match (from, message) {
-            (Peer::Client(link), ToRing::Submit { asker, .. } | ToRing::Await { asker, .. })
-                if !self.seats.contains_key(&asker.ring) =>
-            {
-                step.reply(link, asker.tag, Reply::Declined(Declined::NotHere(Vec::new())));
-            }
-            (Peer::Client(link), ToRing::Submit { asker, update }) => {
-                self.seats.entry(asker.ring).and_modify(|seat| seat.on_submit(step, link, asker, update));
-            }
+            (Peer::Client(link), ToRing::Submit { asker, update }) => match self.seats.get_mut(asker.ring) {
+                Some(seat) => seat.on_submit(step, link, asker, update),
+                None => step.reply(link, asker.tag, NOT_HERE),
+            },
             (Peer::Client(link), ToRing::Await { asker, request, early }) => {
-                self.seats
-                    .entry(asker.ring)
-                    .and_modify(|seat| seat.on_await(step, link, asker, request, early));
+                match self.seats.get_mut(asker.ring) {
+                    Some(seat) => seat.on_await(step, link, asker, request, early),
+                    None => step.reply(link, asker.tag, NOT_HERE),
+                }
             }
             (Peer::Client(link), ToRing::Survey(tag)) => {
-                step.reply(link, tag, report(step, self.seats.values(), &self.doubts))
+                step.reply(link, tag, report(step, self.seats.iter(), &self.doubts))
             }
             (Peer::Client(link), ToRing::Obey(tag, instruction)) => {
-                open_offshoot(&mut self.seats, step, instruction.ring, &instruction.successions);
-                let Some(seat) = open_seat(&mut self.seats, step, instruction.ring) else {
-                    return step.reply(link, tag, Reply::Declined(Declined::NotHere(Vec::new())));
-                };
-                let reply = match seat.obey(step, *instruction) {
-                    Ok(()) => report(step, [&*seat], &self.doubts),
-                    Err(why) => {
-                        Reply::Declined(Declined::Invalid(seat.progress(step).epoch, why.to_string()))
-                    }
-                };
+                let reply = obey(step, &mut self.seats, *instruction, &self.doubts);
                 step.reply(link, tag, reply);
             }
             (Peer::Server(_), ToRing::Attest { ring, nonce }) => {
-                self.seats.entry(ring).and_modify(|seat| seat.attest(step, from, nonce));
+                self.seats.visit(ring, |seat| seat.attest(step, from, nonce));
             }
             (Peer::Server(server), ToRing::Member { ring, epoch, message }) => {
                 if let ToMember::Standing(standing) = &message
                     && step.is_primary(server)
                 {
-                    open_offshoot(&mut self.seats, step, ring, &standing.successions);
+                    self.seats.open_offshoot(step, ring, &standing.successions);
                 }
-                self.seats.entry(ring).and_modify(|seat| seat.on_member(step, server, epoch, message));
+                self.seats.visit(ring, |seat| seat.on_member(step, server, epoch, message));
             }
             (Peer::Server(server), ToRing::Pulse(rings, echo)) if step.is_primary(server) => {
-                // A pulse for a ring that we do not know of is how a wiped server finds its later seats.
-                let mut unknown = None;
-                for progress in rings {
-                    match open_seat(&mut self.seats, step, progress.ring) {
-                        Some(seat) => seat.on_pulse(step, server, progress),
-                        None => unknown = Some(progress.ring),
-                    }
-                }
-                // The directory does not say how an offshoot came to be, but its members do.
-                if let Some(ring) = unknown.filter(|ring| *ring != ring.founded()) {
-                    let message = ToMember::Inquire { nonce: Hash::default() };
-                    step.out.push(Action::Send(
-                        from,
-                        Message::Ring(ToRing::Member { ring, epoch: Epoch(0), message }),
-                    ));
-                }
+                pulse::hear(step, &mut self.seats, server, rings);
                 self.shared.time_echo(now.instant, server, echo);
             }
-            _ => step.blame(from, keel_proof::Invalid::Malformed("a message from the wrong kind of peer")),
+            _ => step.blame(from, Invalid::Malformed("a message from the wrong kind of peer")),
         }
     }
 
@@ -221,21 +125,20 @@ impl Primary {
         }
         let step = &mut self.shared.step(now, out);
         match event {
-            Event::Directory(_) => open_founded_seats(&mut self.seats, step),
+            Event::Directory(_) => self.seats.open_founded(step),
             Event::Copied(snapshot) => {
-                let ring = snapshot.ring();
-                self.seats.entry(ring).and_modify(|seat| seat.on_copied(step, &snapshot));
+                self.seats.visit(snapshot.ring(), |seat| seat.on_copied(step, &snapshot));
             }
             Event::Stored { to, tag, ring, project, content, expires } => {
                 let claim = Claim::Receipt { project, content, expires };
-                self.seats.entry(ring).and_modify(|seat| seat.vouch(step, claim, to, tag));
+                self.seats.visit(ring, |seat| seat.vouch(step, claim, to, tag));
             }
             Event::Counted(ring, stocktaking) => {
-                self.seats.entry(ring).and_modify(|seat| seat.on_counted(stocktaking));
+                self.seats.visit(ring, |seat| seat.on_counted(stocktaking));
             }
             Event::Doubts(doubts) => self.doubts = doubts,
             Event::Stop => {
-                self.seats.values_mut().for_each(Seat::step_down);
+                self.seats.iter_mut().for_each(Seat::step_down);
                 self.stop_at = Some(now.instant + LINGER);
             }
             _ => {}
@@ -247,7 +150,7 @@ impl Primary {
         let (server, ring, epoch) = (step.context.me, pledge.statement.ring, pledge.statement.epoch);
         match (pledge.audience, pledge.statement.claim) {
             (Audience::Members, claim) => {
-                self.seats.entry(ring).and_modify(|seat| seat.on_sealed(step, epoch, claim, seal));
+                self.seats.visit(ring, |seat| seat.on_sealed(step, epoch, claim, seal));
             }
             (Audience::Asker(to, _), Claim::Fresh { nonce, position }) => {
                 let attestation = Attestation { server, position, seal };
@@ -277,43 +180,30 @@ impl Primary {
         drag.lag(now.instant, lag.max(now.instant.since(self.behind_since.unwrap_or(now.instant))));
         let step = &mut self.shared.step(now, out);
         self.next_tick = now.instant + TICK;
-        for seat in self.seats.values_mut() {
+        for seat in self.seats.iter_mut() {
             seat.tick(step, lag > OWN_STALL);
         }
-        hand_down(&mut self.seats, step, &mut self.checkpoints);
+        self.seats.hand_down(step, &mut self.checkpoints.newborn);
         self.checkpoints.tick(step, &self.seats);
-        // A retired server's key could be stolen later, to make an old epoch pass as current.
-        let sat_in = || self.seats.values().filter(|seat| seat.sat_under_this_key(step));
-        if !self.seats.values().any(Seat::wants_a_seat)
-            && sat_in().next().is_some()
-            && sat_in().all(Seat::has_left)
-        {
+        if self.seats.have_retired(step) {
+            // The key could be stolen later, to make an old epoch pass as current.
             step.rare(RingId::CATALOG, "erased its key on retiring");
             step.forswear_key();
         }
-        if self.stop_at.is_some() && self.seats.values().any(|seat| seat.is_leading(step)) {
+        if self.stop_at.is_some() && self.seats.iter().any(|seat| seat.is_leading(step)) {
             self.stop_at = Some(now.instant + LINGER);
         } else if self.stop_at.take_if(|at| *at <= now.instant).is_some() {
             step.out.push(Action::Notice(Notice::SteppedDown));
         }
         if self.next_pulse <= now.instant {
-            self.next_pulse = now.instant + PULSE;
-            let mut pulses = BTreeMap::<ServerId, Vec<Progress>>::new();
-            for seat in self.seats.values().filter(|seat| seat.is_member()) {
-                let progress = seat.progress(step);
-                seat.audience(now.instant)
-                    .for_each(|server| pulses.entry(server).or_default().push(progress));
-            }
-            for (server, rings) in pulses {
-                let pulse = ToRing::Pulse(rings, step.drag.echo_for(now.instant, server));
-                step.out.push(Action::Send(Peer::Server(server), Message::Ring(pulse)));
-            }
+            self.next_pulse = now.instant + pulse::SPACING;
+            pulse::send(step, &self.seats);
         }
     }
 
     fn start_offshoots(&mut self, now: Now, out: &mut Vec<Action>) {
         let step = &mut self.shared.step(now, out);
-        hand_down(&mut self.seats, step, &mut self.checkpoints);
+        self.seats.hand_down(step, &mut self.checkpoints.newborn);
         self.checkpoints.store_newborn(step);
     }
 
@@ -329,7 +219,7 @@ impl Primary {
             step.sealer.sync_key();
             step.rare(RingId::CATALOG, "started without a vote log");
         }
-        self.seats.values().for_each(|seat| seat.introduce(step));
+        self.seats.iter().for_each(|seat| seat.introduce(step));
     }
 }
 
@@ -339,7 +229,7 @@ impl Machine for Primary {
         match input {
             Input::Message(from, Message::Ring(message)) => self.on_message(now, from, message, out),
             Input::Message(..) => {}
-            Input::Gone(link) => self.seats.values_mut().for_each(|seat| seat.on_gone(link)),
+            Input::Gone(link) => self.seats.iter_mut().for_each(|seat| seat.on_gone(link)),
             Input::Event(event) => self.on_event(now, event, out),
             Input::Synced(ticket) => {
                 self.shared.sealer.synced(ticket);
@@ -369,91 +259,31 @@ impl Machine for Primary {
             self.on_sealed(now, pledge, seal, out);
         }
         let step = &mut self.shared.step(now, out);
-        for seat in self.seats.values_mut() {
+        for seat in self.seats.iter_mut() {
             seat.poll(step);
         }
-        let behind = self.seats.values().any(Seat::has_blocks_to_execute);
+        let behind = self.seats.iter().any(Seat::has_blocks_to_execute);
         self.behind_since = behind.then(|| self.behind_since.unwrap_or(now.instant));
         self.start_offshoots(now, out);
         self.shared.sealer.poll(now.instant, self.shared.pace.sync_spacing(), out);
     }
 
     fn deadline(&self) -> Option<Instant> {
-        let seats = self.seats.values().filter_map(Seat::deadline);
+        let seats = self.seats.iter().filter_map(Seat::deadline);
         seats.chain(self.shared.sealer.deadline()).chain([self.next_tick]).min()
+    }
+}
+
+fn obey(step: &mut Step, seats: &mut Seats, instruction: Instruction, doubts: &[Doubt]) -> Reply {
+    seats.open_offshoot(step, instruction.ring, &instruction.successions);
+    let Some(seat) = seats.open(step, instruction.ring) else { return NOT_HERE };
+    match seat.obey(step, instruction) {
+        Ok(()) => report(step, [&*seat], doubts),
+        Err(why) => Reply::Declined(Declined::Invalid(seat.progress(step).epoch, why.to_string())),
     }
 }
 
 fn report<'a>(step: &Step, seats: impl IntoIterator<Item = &'a Seat>, doubts: &[Doubt]) -> Reply {
     let seats = seats.into_iter().map(|seat| seat.report(step)).collect();
     Reply::Report(Box::new(Report { voting: step.sealer.offer(), seats, doubts: doubts.to_vec() }))
-}
-
-fn open_seat<'a>(
-    seats: &'a mut BTreeMap<RingId, Seat>,
-    step: &mut Step,
-    ring: RingId,
-) -> Option<&'a mut Seat> {
-    Some(match seats.entry(ring) {
-        Entry::Occupied(seat) => seat.into_mut(),
-        Entry::Vacant(vacant) => vacant.insert(Seat::new(step, step.context.directory.lineage(ring)?, None)),
-    })
-}
-
-fn open_founded_seats(seats: &mut BTreeMap<RingId, Seat>, step: &mut Step) {
-    let context = step.context;
-    for committee in context.directory.rings.values().filter(|committee| committee.member(context.me).is_ok())
-    {
-        open_seat(seats, step, committee.ring);
-    }
-}
-
-/// Opens a seat in an offshoot that we have not heard of, if these successions lead to it.
-fn open_offshoot(
-    seats: &mut BTreeMap<RingId, Seat>,
-    step: &mut Step,
-    ring: RingId,
-    successions: &[Succession],
-) {
-    if let Entry::Vacant(vacant) = seats.entry(ring)
-        && ring != ring.founded()
-        && let Ok(lineage) = step.context.directory.trace(&step.context.verifier, ring, successions)
-    {
-        vacant.insert(Seat::new(step, lineage, None)).introduce(step);
-    }
-}
-
-/// For an offshoot, the lineage up to its first epoch. Its log replays the rest.
-fn logged_lineage(step: &Step, ring: RingId, log: &[SeatRecord]) -> Option<Lineage> {
-    let inherited = log.iter().filter_map(|record| match record {
-        SeatRecord::Succession(succession) if succession.ring() != Ok(ring) => Some(succession.clone()),
-        _ => None,
-    });
-    step.context.directory.trace(&step.context.verifier, ring, &Vec::from_iter(inherited)).ok()
-}
-
-/// Gives offshoots what their parents' seats have left for them.
-fn hand_down(seats: &mut BTreeMap<RingId, Seat>, step: &mut Step, checkpoints: &mut Checkpoints) {
-    let left = |(ring, seat): (&RingId, &mut Seat)| {
-        Some((*ring, seat.take_bequests())).filter(|(_, it)| !it.is_empty())
-    };
-    while let Some((parent, bequests)) = seats.iter_mut().find_map(left) {
-        for bequest in bequests {
-            match bequest {
-                Bequest::Lineage { lineage, in_touch } if !seats.contains_key(&lineage.ring()) => {
-                    let mut seat = Seat::new(step, lineage, None);
-                    seat.begin_offshoot(step, &seats[&parent], in_touch);
-                    seats.insert(seat.ring(), seat);
-                }
-                Bequest::Lineage { .. } => {}
-                Bequest::State(snapshot) => {
-                    if let Some(seat) = seats.get_mut(&snapshot.ring())
-                        && seat.inherit(step, &snapshot)
-                    {
-                        checkpoints.newborn.push(snapshot);
-                    }
-                }
-            }
-        }
-    }
 }

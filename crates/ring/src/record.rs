@@ -1,5 +1,6 @@
 //! What the vote log holds. Replaying a record twice changes nothing.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -52,6 +53,28 @@ impl From<&Head> for Tip {
     }
 }
 
+/// A recovered log, sorted out.
+#[derive(Default)]
+pub(crate) struct Log {
+    pub keys: Option<VotingKeys<SecretKey>>,
+    pub seats: BTreeMap<RingId, Vec<SeatRecord>>,
+}
+
+impl Log {
+    /// A record that does not decode is damage, and a log with a hole in it is no log.
+    pub fn read(records: &[Blob]) -> Self {
+        let mut log = Self::default();
+        for bytes in records {
+            match borsh::from_slice(bytes) {
+                Ok(Record::Key(seeds)) => log.keys = Some(from_seeds(seeds)),
+                Ok(Record::Seat(ring, record)) => log.seats.entry(ring).or_default().push(record),
+                Err(_) => return Self::default(),
+            }
+        }
+        log
+    }
+}
+
 /// The record that a newly founded primary's log must start with.
 pub fn first_record(voting: &VotingKeys<SecretKey>) -> Blob {
     encode(&Record::Key(VotingKeys { rings: voting.rings.seed(), catalog: voting.catalog.seed() })).into()
@@ -60,8 +83,12 @@ pub fn first_record(voting: &VotingKeys<SecretKey>) -> Blob {
 /// The voting keys, if this is the record that holds them.
 pub fn keys_in(record: &[u8]) -> Option<VotingKeys<SecretKey>> {
     // Other records are large, and are told by their first byte.
-    let (0u8, VotingKeys { rings, catalog }) = borsh::from_slice(record).ok()? else { return None };
-    Some(VotingKeys { rings: SecretKey::from_seed(rings), catalog: SecretKey::from_seed(catalog) })
+    let (0u8, seeds) = borsh::from_slice(record).ok()? else { return None };
+    Some(from_seeds(seeds))
+}
+
+fn from_seeds(VotingKeys { rings, catalog }: VotingKeys<[u8; 32]>) -> VotingKeys<SecretKey> {
+    VotingKeys { rings: SecretKey::from_seed(rings), catalog: SecretKey::from_seed(catalog) }
 }
 
 #[cfg(test)]

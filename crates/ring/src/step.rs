@@ -5,6 +5,7 @@ use std::time::Duration;
 use keel_machine::{Action, Context, Instant, Liars, Link, Notice, Now, Peer, Write};
 use keel_proof::{Hash, Invalid, RingId, Role, SecretKey, ServerId, VotingKeys, encode};
 use keel_wire::reply::Reply;
+use keel_wire::ring::Echo;
 use keel_wire::{Message, Tag};
 
 use crate::drag::Drag;
@@ -20,6 +21,44 @@ pub(crate) struct Step<'a> {
     pub liars: &'a mut Liars,
     pub pace: &'a mut Pace,
     pub out: &'a mut Vec<Action>,
+}
+
+/// What all of a server's seats share.
+pub(crate) struct Shared {
+    pub context: Context,
+    pub sealer: Sealer,
+    pub drag: Drag,
+    liars: Liars,
+    pub pace: Pace,
+}
+
+impl Shared {
+    pub fn new(context: Context, sealer: Sealer) -> Self {
+        Self { context, sealer, drag: Drag::default(), liars: Liars::default(), pace: Pace::default() }
+    }
+
+    pub fn step<'a>(&'a mut self, now: Now, out: &'a mut Vec<Action>) -> Step<'a> {
+        Step {
+            now,
+            context: &self.context,
+            sealer: &mut self.sealer,
+            drag: &self.drag,
+            liars: &mut self.liars,
+            pace: &mut self.pace,
+            out,
+        }
+    }
+
+    pub fn time_echo(&mut self, now: Instant, from: ServerId, echo: Echo) {
+        if let Some(delay) = delay_to(&self.context, from) {
+            self.drag.hear(now, from, echo, delay * 2);
+        }
+    }
+
+    /// Notes how late a vote is that was pledged then, and should be sealed by now.
+    pub fn time_seal(&mut self, now: Instant, pledged: Instant) {
+        self.drag.lag(now, now.since(pledged + (self.context.sign_time + self.context.sync_time) * 2));
+    }
 }
 
 pub(crate) fn keys_from(entropy: Hash) -> VotingKeys<SecretKey> {

@@ -1,7 +1,7 @@
 //! How long a leader may go on being late before we complain.
 //!
-//! The bound never moves. Patience is spent while the leader is over it, and comes back far more slowly,
-//! so nobody can be slow for long by drawing on it. There are three kinds.
+//! A slow leader never moves the bound. Patience is spent while the leader is over it, and comes back far
+//! more slowly, so nobody can be slow for long by drawing on it. There are three kinds.
 //!
 //! - For a hiccup: any server now and then stops for a moment. A leader that follows a negligent one may be
 //!   its accomplice, and has none until it has proved itself.

@@ -7,7 +7,7 @@
 //! - C1. A member commits a head that is prepared in its current view, and whose whole chain it holds.
 //! - C2. Its lock, synced first, is at or past every head that it commits.
 //!
-//! No vote is signed until what it vouches for is synced: see [`crate::sealer`].
+//! No vote can be shown by anyone until what it vouches for is synced: see [`crate::sealer`] and [`crate::veil`].
 
 use std::ops::Bound;
 use std::sync::Arc;

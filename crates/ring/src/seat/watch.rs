@@ -7,7 +7,8 @@
 //! - a new view does not begin, or certifies nothing.
 //!
 //! The bound is made from the configured delays and our own [`crate::drag`], so no leader can stretch it by
-//! being slow. It may be overstepped for a moment: see [`super::patience`].
+//! being slow, but only by keeping us busy, and by a second at most. It may be overstepped for a moment: see
+//! [`super::patience`].
 
 use std::collections::BTreeMap;
 use std::time::Duration;
