@@ -9,7 +9,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use keel_machine::{Action, Event, Instant, Part, Snapshot};
-use keel_proof::map::MissingNode;
 use keel_proof::{
     Certificate, Epoch, Hash, Height, Invalid, Phase, Quorum, ServerId, Succession, Time, Verified,
 };
@@ -363,7 +362,7 @@ impl Seat {
             || self.catch_up.goal.is_some() && self.catch_up.failures >= self.term.committee.members.len()
     }
 
-    pub(super) fn on_damage(&mut self, step: &mut Step, _: MissingNode) {
+    pub(super) fn on_damage(&mut self, step: &mut Step) {
         step.rare(self.ring(), "found its state damaged");
         self.catch_up.damaged = true;
         self.term.lead = None;

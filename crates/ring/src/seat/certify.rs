@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use keel_machine::{Action, Event, Part};
 use keel_proof::{
-    Answer, Block, Certificate, Head, Height, Invalid, Query, RequestKey, Succession, Verified,
+    Answer, Block, Certificate, Head, Height, Invalid, Query, RequestKey, Succession, Time, Verified,
 };
 use keel_wire::reply::Reply;
 use keel_wire::ring::Vote;
@@ -57,7 +57,7 @@ impl Seat {
         if finals.is_empty() {
             return step.rare(self.ring(), "saw a certificate on a fork");
         }
-        let period = |time: keel_proof::Time| u128::from(time.0) / LOG_SPACING.as_micros();
+        let period = |time: Time| u128::from(time.0) / LOG_SPACING.as_micros();
         if !logged && period(before) != period(certificate.head.time) {
             step.log(self.ring(), SeatRecord::Quorum(Arc::clone(&certificate.0)));
         }

@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use keel_machine::{Action, Notice};
+use keel_machine::{Action, Notice, Peer};
 use keel_proof::{Ballot, Claim, Evidence, Invalid, Seal, ServerId};
 use keel_wire::ring::{ToMember, ViewChange, Vote};
 
@@ -97,7 +97,7 @@ impl Seat {
             let verified = step.context.verifier.evidence(&self.lineage, evidence.clone())?;
             self.evidence.insert(evidence.culprit, verified);
             step.out.push(Action::Notice(Notice::Misbehaved {
-                peer: keel_machine::Peer::Server(evidence.culprit),
+                peer: Peer::Server(evidence.culprit),
                 why: Invalid::Malformed(
                     "it signed two things that conflict; `keel admin evidence` has the proof",
                 ),

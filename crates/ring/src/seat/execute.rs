@@ -2,9 +2,11 @@
 //!
 //! Proposed and fetched blocks take the same road: they wait as orphans until their parent is held.
 
+use std::sync::Arc;
+
 use keel_machine::{Action, Peer, Pinned, Write};
 use keel_proof::content::{ChunkId, Content};
-use keel_proof::{Blob, Block, Hash, Invalid, Outcome, ServerId, View};
+use keel_proof::{Blob, Block, Entry, Hash, Height, Invalid, Outcome, ServerId, View};
 use keel_rules::{Error, Executed};
 use keel_wire::ring::Parcel;
 
@@ -46,7 +48,7 @@ impl Seat {
 
     /// Whether this height could be in flight, going by the quorums that we know of. The lock counts too:
     /// views that prepare and never commit each build on the last, any distance past the certificates.
-    pub(super) fn is_within_reach(&self, height: keel_proof::Height) -> bool {
+    pub(super) fn is_within_reach(&self, height: Height) -> bool {
         let locked = self.term.locked_at().map(|lock| lock.height).unwrap_or_default();
         height.0 <= self.highest_certified().max(locked).0.saturating_add(2 * WINDOW)
     }
@@ -88,7 +90,7 @@ impl Seat {
                     step.blame(Peer::Server(self.term.leader()), why);
                 }
                 Some(Err(Error::Invalid(_))) => self.on_bad_block(step),
-                Some(Err(Error::Missing(missing))) => self.on_damage(step, missing),
+                Some(Err(Error::Missing(_))) => self.on_damage(step),
                 None => {}
             }
         }
@@ -145,8 +147,8 @@ impl Seat {
     }
 
     /// A block with its content read back from the disk. What was not saved is left empty.
-    pub(super) fn parcel(&self, step: &Step, block: &std::sync::Arc<Block>) -> Parcel {
-        let content = |entry: &keel_proof::Entry| -> Option<Blob> {
+    pub(super) fn parcel(&self, step: &Step, block: &Arc<Block>) -> Parcel {
+        let content = |entry: &Entry| -> Option<Blob> {
             let request = &entry.signed.request;
             step.context
                 .disk

@@ -68,8 +68,8 @@ impl Seat {
         }
         if !self.may_vote(step) {
             self.term.lead = None;
-        } else if let Err(missing) = self.propose_block(step) {
-            self.on_damage(step, missing);
+        } else if self.propose_block(step).is_err() {
+            self.on_damage(step);
         }
     }
 

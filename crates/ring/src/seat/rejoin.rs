@@ -11,9 +11,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use keel_machine::Instant;
-use keel_proof::{
-    Blob, Claim, Entry, Epoch, Hash, Height, Op, Phase, Position, PublicKey, Request, Seal, ServerId, View,
-};
+use keel_proof::{Blob, Block, Claim, Entry, Epoch, Hash, Height, Op, Phase, Position, PublicKey, Request};
+use keel_proof::{Seal, ServerId, View};
 use keel_wire::ring::{Standing, ToMember, Update};
 
 use super::Seat;
@@ -145,7 +144,7 @@ impl Seat {
         }
     }
 
-    fn recover_block(&mut self, step: &mut Step, block: Arc<keel_proof::Block>) {
+    fn recover_block(&mut self, step: &mut Step, block: Arc<Block>) {
         let hash = block.head.hash();
         if block.head.height > self.chain.height()
             && !self.chain.holds(&hash)
