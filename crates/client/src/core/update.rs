@@ -43,6 +43,7 @@ pub(crate) struct Update {
     /// When it first went to anyone else, and to everyone.
     witnessed: Option<Instant>,
     shown: Option<Instant>,
+    witness: Option<ServerId>,
     /// It tests whether the ring's probation may end.
     is_test: bool,
     /// What the network alone would make it take.
@@ -73,6 +74,7 @@ impl Update {
             began: now,
             witnessed: None,
             shown: None,
+            witness: None,
             is_test: false,
             network,
             late: Some(now + network + turn.knowledge.suspicion.allowed(now, faults)),
@@ -127,14 +129,16 @@ impl Update {
         self.resend = turn.back_off(FIRST_RESEND, 0, LONGEST_RESEND);
     }
 
-    /// If the ring has a new leader by now, that is the best witness.
+    /// If the ring has a new leader by now, that is the best witness. One that did not help may be an accomplice.
     fn submit_to_witness(&mut self, turn: &mut Turn) {
         let (now, leader) = (turn.now.instant, turn.knowledge.ring(self.ring).leader());
         let committee = turn.knowledge.committee(self.ring);
         let mut in_line =
             committee.servers().skip_while(|server| *server != leader).chain(committee.servers());
-        let witness = in_line.find(|server| *server != self.leader && turn.knowledge.is_usable(now, *server));
+        let is_untold = |server| server != self.leader && Some(server) != self.witness;
+        let witness = in_line.find(|server| is_untold(*server) && turn.knowledge.is_usable(now, *server));
         drop(in_line);
+        self.witness = witness;
         self.submit(turn, witness.unwrap_or(leader));
         self.witnessed.get_or_insert(now);
     }

@@ -178,6 +178,21 @@ fn beyond_a_ration_a_suspects_saves_go_to_one_witness_and_then_to_all_if_late() 
     assert_eq!(stage.told(&prepared), submits(&MEMBERS));
 }
 
+#[test]
+fn a_witness_that_did_not_help_is_not_asked_again() {
+    let ring = Ring::new();
+    let mut stage = Stage::new(&ring, HOME, owner());
+    stage.save(&ring);
+    stage.wait();
+    (0..10).for_each(|_| drop(stage.save(&ring)));
+    let prepared = stage.save(&ring);
+    (0..4).for_each(|_| stage.start_another(Operation::Update(prepared.clone())));
+    assert_eq!(stage.told(&prepared), submits(&[0, 10].repeat(5)));
+    stage.wait();
+    // What the ration has regained goes to the first few.
+    assert!(stage.told(&prepared).submits.ends_with(&[20, 20]));
+}
+
 fn answer_and_pause(ring: &mut Ring, stage: &mut Stage, prepared: &Prepared, sits_on_it: bool) {
     if sits_on_it {
         let until_shown = stage.wait();
