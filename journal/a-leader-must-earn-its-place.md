@@ -43,6 +43,7 @@ column names any seeds that miss them.
 |---|---|---|---|---|---|---|
 | no fault | 11 | 302 | 303 | 297 | 0 of 6 | |
 | slow, searching | 382 | 611 | 839 | 413 | 1 of 6, within 3688 | |
+| slow, searching rashly | 329 | 514 | 977 | 413 | 4 of 6, within 2723 | |
 | slow by 100 ms | 139 | 403 | 407 | 297 | 0 of 6 | |
 | slow by 200 ms | 183 | 368 | 810 | 443 | 6 of 6, within 2557 | |
 | slow by 300 ms | 111 | 298 | 1122 | 562 | 6 of 6, within 2027 | |
@@ -136,6 +137,18 @@ simulated test, and has not yet run on separate machines.
 **The opponent had to improve.** Complaints now come later, so it overshot and was deposed in 4 seeds of 6, which flatters us. It now
 takes a relayed request as a warning, and is deposed in 1.
 
+That was a wrong guess. Being deposed is the better attack, because a change of view costs saves too, and the accomplice starts afresh.
+The old opponent is back as the *rash* searcher. It found two bugs ([bugs-found.md](bugs-found.md)), and neither opponent is held
+to the bar in every seed (`cargo xtask sim trials searching --seeds 60`):
+
+| worst of 60 seeds, in ms | p99 excess | longest wait | deposed in | over 400 in |
+|---|---|---|---|---|
+| the careful searcher | 417 | 938 | 5 | 2: seeds 15, 56 |
+| the rash one, before the two fixes | 681 | 1,923 | 38 | 9 |
+| the rash one | 681 | 1,026 | 38 | 5: seeds 21, 31, 36, 43, 55 |
+
+At 40 saves a second, five slow ones make the 99th percentile. In four of those five seeds a change of view falls after the onset.
+
 ## The idle cost
 
 Heartbeats now fall on the clock's whole seconds, so a leader's rings share syncs, signatures and packets. An idle primary
@@ -149,6 +162,9 @@ about half in the kernel, waking threads. We left the pulses alone, since they a
 - Two silent liars in a row at the farthest homes make a save wait 1.9 s, which leaves little room under the bar of 2.
 - Each client is sat on once before it knows, and again if the witness is an accomplice or the leader passes its test on purpose.
   No attack of ours does the last two.
+- Drag is shared by all of a server's rings, and it takes every honest member to depose a leader that has f-1 accomplices. So whoever
+  can keep one honest member's ring thread saturated, with real blocks or fresh reads, buys up to a second on every save. No attack
+  of ours does that.
 - A member that stalls for 200 ms starts its clocks afresh. On a machine so starved that echoes ran a second late, a dead leader
   was replaced only after 6 s.
 - A leader whose pulses stop for 350 ms is taken for dead. A server that is starved of cores for that long still loses its rings.

@@ -513,3 +513,20 @@ profile before each request and writes it before each answer, with one write for
   could sit on a busy client's open saves, some 300 ms of them, every 10 s.
 - **Fix.** Releases are at least 30 s apart, unless the delay turns out not to be the leader's doing (`client/src/core/probation.rs`).
 - **Test.** `however_long_it_lies_low_a_leader_sits_on_at_most_one_save_in_a_hundred`, and `watch-lying-low-shortens-probation`.
+
+## A late save went to the same witness twice
+
+- **Symptom.** Under the rash searcher, saves waited up to 1,923 ms around a change of view (`sim trials rashly`, seeds 41, 43, 55).
+- **Cause.** Beyond its ration, a client showed a late save to the next in line, even if that one had it already. It was the
+  leader's accomplice, and the save reached an honest member only a second later.
+- **Fix.** The second witness is another member (`client/src/core/update.rs`). The longest wait in 60 seeds is now 1,026 ms.
+- **Test.** `a_witness_that_did_not_help_is_not_asked_again`, and `watch-same-witness-twice`.
+
+## An accomplice that took over was trusted at once
+
+- **Symptom.** The rash searcher's p99 excess was 456 ms in seed 0, over the bar of 400. It missed in 9 seeds of 60.
+- **Cause.** A client that seldom saves had not been sat on by the first liar, and knew nothing against the second. Each such
+  client sent it a save alone, and together those were over one in a hundred.
+- **Fix.** Within the ration, saves go to all until a leader that is not the home's has answered eight (`client/src/core/suspicion.rs`).
+  Seed 0 now has 226 ms. **Five seeds of 60 still miss:** see [a-leader-must-earn-its-place.md](a-leader-must-earn-its-place.md).
+- **Test.** `so_does_one_that_searches_rashly`, and `watch-successor-is-trusted`.

@@ -184,3 +184,27 @@ reads failed. The lab's echo, which does no work, shows how starved they were.
 | `wipe_disk-f2` | 1,423 | 2.3 s | The eight primaries got 0.8 cores between them, and never carried the load. |
 
 The first build passed all 33 at a load average as high, so it is not shown that the machine alone is to blame. They are owed a run on a quiet one.
+
+## The tests that changed with the watch on the leader
+
+Someone who wrote none of it read each change since 34777a2 against what it replaced, and ran the old form where one could be run.
+
+| change | verdict | done |
+|---|---|---|
+| The searching leader takes a relayed request as a warning. | **Less strict.** The old one is deposed more often, and that costs more: it missed the bar in 9 seeds of 60, one of them among the usual six, where the new one misses in 2. | Both are opponents in the trials and tests; storms and the lab have only the new one. Two bugs were fixed, and 5 seeds still miss. |
+| The staged members' pulses follow the member's height. | As strict on when it complains. With the old pulses three tests fail, since a member whose fellows all trail now asks to lead itself. That case had dropped out. | `it_stops_no_clock_that_all_the_others_trail` has it, with the old times. |
+| `within_a_users_fair_share…` floods all the time. | Stricter: the leader also says "busy", and the complaint must come in 1.2 s, not 1.8 or more. Its planted bug is caught. | Nothing. |
+| Probation's unit tests were rewritten. | **Less strict.** "Only quick saves count" gave way to a test save, and nothing showed that failing that test keeps a leader on probation. | `probation_ends_only_if_the_save_that_goes_alone_is_not_sat_on`, and a planted bug. |
+| `watch-late-leaders-excuse-each-other` was removed. | Rightly: the code is gone, and its test is unchanged. But nothing tested drag, which took its place, against liars. | Two tests and planted bugs: f liars' echoes, and the cap. |
+| `watch-one-slow-block-keeps-the-stretch` was reworded. | **Less strict:** it had come to mean that a stretch never ends, which is easier to catch. | It is the old bug again, and is caught. |
+
+The same reader attacked the new rules, by reading unless a test is named.
+
+- **The veil held.** A commit's secret is a hash of the key and of that one statement, epoch included, so a path that is shown again
+  after a restart opens nothing new. A pair is never parted by an odd node, only synced commits are unveiled, and a change of key drops
+  them all. `no_other_path_gives_away_the_sibling_of_a_commit` tries 81 shapes of tree.
+- **No way was found** to have an honest member accused across views, to wedge the catalog by naming another's next keys, or to
+  move a ring to administrators that the catalog has not taken.
+- **Two more bugs** are in [bugs-found.md](bugs-found.md): a liar could be convicted only once, and a leader could lie low to shorten
+  its probation. What a busy thread does to the bound is under "What still gets through" in
+  [a-leader-must-earn-its-place.md](a-leader-must-earn-its-place.md).

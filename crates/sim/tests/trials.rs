@@ -28,9 +28,10 @@ fn a_leader_gets_to_sit_on_under_one_save_in_a_hundred() {
     meets_its_bar("slow, searching", 1, 15);
 }
 
+/// In seed 0 it is deposed, and its accomplice takes over.
 #[test]
 fn so_does_one_that_searches_rashly() {
-    meets_its_bar("slow, searching rashly", 1, 15);
+    (0..2).for_each(|seed| meets_its_bar("slow, searching rashly", seed, 15));
 }
 
 #[test]

@@ -12,7 +12,7 @@
 //!
 //! A client that seldom saves would find out about a slow leader afresh each time. So a save that follows a
 //! quiet spell goes to every member too, which by its nature costs little. So does the ration, while
-//! a leader looks slower than the rest.
+//! a leader looks slower than the rest, and until a leader that has replaced the home's has answered a few saves.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -32,6 +32,9 @@ const QUIET_SPELL: Duration = Duration::from_secs(1);
 /// The ration grows by one save in this time, up to this many.
 const RATION: (Duration, u32) = (Duration::from_millis(250), 8);
 
+/// A leader's habit is known once it has answered this many saves.
+const KNOWN_AFTER: u8 = 8;
+
 pub(crate) struct Suspicion {
     pub slack: Slack,
     /// The excess of saves over what the network costs.
@@ -46,6 +49,7 @@ pub(crate) struct Suspicion {
 #[derive(Default)]
 struct Habit {
     usual: Duration,
+    answers: u8,
     /// When it last answered as a suspect, and its usual delay stood out.
     stood_out: Option<Instant>,
     last_tried: Option<Instant>,
@@ -97,6 +101,10 @@ impl Suspicion {
         last.is_none_or(|last| now.since(last) > QUIET_SPELL)
     }
 
+    pub fn knows(&self, leader: ServerId) -> bool {
+        self.habits.get(&leader).is_some_and(|habit| habit.answers >= KNOWN_AFTER)
+    }
+
     pub fn looks_slow(&self, now: Instant, leader: ServerId) -> bool {
         self.habits
             .get(&leader)
@@ -138,7 +146,7 @@ impl Suspicion {
         habit.usual = follow(habit.usual, excess.min(MOST_ALLOWED));
         habit.stood_out = (suspect && self.slack.stands_out(habit.usual, shared)).then_some(now);
         habit.looked_slow = self.slack.is_well_above(excess.min(habit.last_excess), shared).then_some(now);
-        habit.last_excess = excess;
+        (habit.last_excess, habit.answers) = (excess, habit.answers.saturating_add(1));
         self.delays.note(now, leader, excess);
         self.excuses.note(now, leader, since_shown);
         self.fresh_excuses.note(now, leader, since_shown);

@@ -92,6 +92,7 @@ impl Update {
         let (now, leader, faults) =
             (turn.now.instant, self.leader, turn.knowledge.committee(self.ring).faults());
         let ring = turn.knowledge.ring(self.ring);
+        let is_successor = ring.committee().members[0].server != leader;
         let (scrutiny, crowded, backed_up) =
             (ring.probation.next_save(now), ring.gate.is_crowded(now), ring.gate.is_backed_up(now));
         let (usable, suspicion) = (turn.knowledge.is_usable(now, leader), &mut turn.knowledge.suspicion);
@@ -99,7 +100,8 @@ impl Update {
         self.is_test = usable && scrutiny == Scrutiny::Test;
         let suspect = !backed_up && suspicion.suspects(now, leader, faults);
         let needs_witness = !self.is_test && (!usable || suspect || scrutiny == Scrutiny::Witnessed);
-        let doubted = needs_witness || !self.is_test && (crowded || suspicion.looks_slow(now, leader));
+        let unproven = suspicion.looks_slow(now, leader) || is_successor && !suspicion.knows(leader);
+        let doubted = needs_witness || !self.is_test && (crowded || unproven);
         if scrutiny == Scrutiny::ShownToAll && !backed_up
             || follows_a_quiet_spell && !self.is_test
             || doubted && suspicion.take_ration(now, leader)

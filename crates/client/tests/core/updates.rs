@@ -120,6 +120,16 @@ fn a_certificate_ends_a_save_raises_the_floor_and_names_the_leader() {
     stage.reply(LEADER, answer(&moment, &prepared));
     assert_eq!(stage.outcome(), SAVED);
     assert_eq!(stage.session.floor(moment.committee.ring).height, moment.certificate.head.height);
+
+    // It is not the home's, so it is doubted at first.
+    assert_eq!(stage.first_sends(&ring), submits(&MEMBERS));
+    for _ in 0..8 {
+        stage.pass(Duration::from_millis(1));
+        let prepared = stage.lone_save(&ring);
+        let moment = order(&mut ring, &stage, &prepared);
+        stage.reply(ServerId(20), answer(&moment, &prepared));
+    }
+    stage.pass(Duration::from_secs(3));
     assert_eq!(stage.first_sends(&ring), Sent { awaits: vec![0], ..submits(&[20]) });
 }
 
