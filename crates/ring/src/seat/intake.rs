@@ -191,6 +191,16 @@ impl Seat {
         }
     }
 
+    /// For a leader that resigns, or gives way to the home. Its successor can then put these in its first block,
+    /// a round trip sooner. They go again when the view begins, so a long queue waits until then.
+    pub(super) fn send_ahead(&self, step: &mut Step) {
+        if !self.pool.has_a_long_queue() {
+            for pending in self.pool.keys().iter().filter_map(|request| self.pool.get(request)) {
+                self.send(step, self.term.leader(), pending.forward());
+            }
+        }
+    }
+
     /// Gives everything that waits to the leader of a view that has just begun. `led` says that we led
     /// the last one, and so hold requests that nobody else has seen.
     pub(super) fn resubmit_all(&mut self, step: &mut Step, led: bool) {

@@ -84,6 +84,8 @@ impl Seat {
 
     pub(super) fn enter_view(&mut self, step: &mut Step, view: View) {
         assert!(view > self.term.view(), "views only rise");
+        let is_willing = self.membership.stopping || self.home_view(step) == Some(view);
+        let gives_way = self.term.leader() == self.me && is_willing;
         self.judge_outgoing_leader(step, view);
         let term = &mut self.term;
         term.tally.drop_views_below(term.view());
@@ -95,6 +97,9 @@ impl Seat {
         term.changes.pledged = None;
         term.changes.new_view = None;
         self.log_promise(step);
+        if gives_way && self.term.leader() != self.me {
+            self.send_ahead(step);
+        }
     }
 
     /// Rule V2, and its repeats.
