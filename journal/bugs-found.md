@@ -530,3 +530,9 @@ profile before each request and writes it before each answer, with one write for
 - **Fix.** Within the ration, saves go to all until a leader that is not the home's has answered eight (`client/src/core/suspicion.rs`).
   Seed 0 now has 226 ms. **Five seeds of 60 still miss:** see [a-leader-must-earn-its-place.md](a-leader-must-earn-its-place.md).
 - **Test.** `so_does_one_that_searches_rashly`, and `watch-successor-is-trusted`.
+## Still open: a test that passes without its fix
+
+`test_versioning_holds_across_a_split_when_the_secondaries_replay` passed three times of three with the fix to `timeline_until` taken
+out, probably because a secondary that replays is soon avoided. With `slow_feed` of 3 s on all eight primaries, and a second
+gateway with a profile of its own, a put without the fix did lose its version id, and with the fix none did. But eight such
+primaries are beyond the promise, and that test often timed out either way, so it was not kept.

@@ -25,6 +25,22 @@ certificate take 450 ms. That is over the bar of a second. So primaries send eac
 second, from the thread that runs agreement, and 350 ms of silence is a complaint. The pulse also says how far
 each ring has got, which is how a starved member learns that it is behind.
 
+## A leader that gives way sends its requests ahead
+
+A rolling restart stalled one project for 525 ms. A leader that resigns already goes on proposing until the view changes. But what it
+still held then waited for the statements to reach the new leader, and for the new view to come back, before it was forwarded. Now it goes
+with the leader's statement, and is in the first block. The same holds when a ring goes home after the restart, which was the slower change.
+
+In the simulator, on the lab's map, a user at the home saved 50 times a second while the home stopped and came back. Worst of three seeds:
+
+| home | longest wait, before | after | longest gap between answers, before | after |
+|---|---|---|---|---|
+| Tokyo | 467 ms | 412 | 215 | 210 |
+| Singapore | 470 ms | 413 | 215 | 211 |
+
+The 525 ms has not been measured again. We first had every outgoing leader do this, deposed or not. Then
+`a_leader_cannot_keep_its_stretch_by_making_some_blocks_slow` failed, and we did not find out why.
+
 ## Votes and proposals are never sent again
 
 A lost vote needs no repair, because a certificate on a later head makes the earlier ones final. A lost proposal

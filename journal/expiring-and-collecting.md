@@ -91,11 +91,14 @@ With two leases and every default, `10000 32 40 30` and `800 1200 1 30` ran side
 | nodes in the index, minutes 16 to 25 | 1,515 to 1,657 MiB | 183 to 256 MiB; no member gained more than 9 |
 | nodes in segments (`17a4067`), minutes 10 to 30 | 1,432 to 1,649 MiB | from 201 to 348 MiB, up to 360 to 501 |
 | the same with `memory_bytes` of 128 MiB, minutes 5 to 9 | 1,411 to 1,836 MiB | from 180 to 199 MiB, up to 192 to 216 |
+| a later build of that store, minutes 10 to 29 | 1,445 to 1,664 MiB | from 213 to 324 MiB, up to 351 to 436 |
+| beside it, with dead nodes evicted (`35342e9`) | 1,439 to 1,657 MiB | from 183 to 273 MiB, up to 229 to 281; no member gained more than 7 after minute 22 |
 
 The first run shared its disk with other work, which filled it: 11 large saves were declined, and after 25 minutes the run ended. In
-the other two nothing failed. **With the newer store, memory was not flat within 30 minutes.** Every node that is written enters a cache
-of 192 MiB, and stays there after it is dead until it is pushed out. That would explain it, and with smaller caches the growth was slower.
-But no run was long enough to see it stop.
+the others nothing failed. **With the newer store, memory was at first not flat.** Every node that is written enters a cache
+of 192 MiB. The older store knew when a node died, and evicted it. The newer one did not, so the cache filled with the dead.
+The collector's walk names every live node, and now evicts the rest. Two members still gained 40 to 50 MiB between minutes 10 and 22,
+half of it around minute 20. We do not know what that is.
 
 ## Keeping up
 
