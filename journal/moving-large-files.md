@@ -105,7 +105,7 @@ quickest, against 69), and cost nothing. We keep it for that, on the strength of
 
 Our next guess was the first hop, where the client hands a whole window to the member next door in one burst. "Spread an upload's window
 over time" gave 212 on separate machines, so we took it out again. (The 70 above was measured with it.) The worst home and site are both
-Boston, whose plain reads are slow too, and the bare echo is up to 376 ms late. That points at the two machines' tunnels, but we did not prove it.
+Boston, whose plain reads are slow too, and the bare echo is up to 376 ms late. That pointed at the link between its two machines ([below](#the-queue-is-on-the-first-hop)).
 
 We had first suspected the disk. On one machine it does matter: a save ran at 32 MB/s on the shared disk and at 73 in memory.
 
@@ -128,8 +128,19 @@ Spreading the window over time could not help, since the window is sized for the
 Bulk connections within a site now have a send buffer of 128 KiB, so about 1 MiB can queue. The large saves took as long as before.
 A user may name a site and sit far from it, so this applies only if a dial took under 4 ms. A cache's replies to its readers are not limited.
 
-The link was a `tbf` on a veth pair, with a deep buffer. **We have not run this on separate machines**, so it is a likely cause of their 212, and not a proven one.
-Boston's primary there was also on a host whose syncs took 8 ms when idle.
+That link was a `tbf` on a veth pair. We then ran one build on the separate machines with and without the limit, for 22 s each, while every machine
+timed its own syncs, its timers and UDP echoes.
+
+| | without | with |
+|---|---|---|
+| worst p99 excess | 154 | 69 |
+| UDP echoes lost between Boston's two machines, of about 2,000 | 48 | 3 |
+| TCP segments sent again by those two | 2,479 | 419 |
+| p99 of a sync on Boston's primary | 5 ms | 5 ms |
+| the slowest large save | 4.8 s | 4.2 s |
+
+The slow saves were Boston's, at the moments when its machines sent most. So there the first hop's queue overflows as well, and a lost packet costs
+a save a retransmission. The whole workload, 60 s, then gave 97, which is only just within the bar. What is left is still in Boston.
 
 ### Going round a slow member
 
