@@ -530,6 +530,14 @@ profile before each request and writes it before each answer, with one write for
 - **Fix.** Within the ration, saves go to all until a leader that is not the home's has answered eight (`client/src/core/suspicion.rs`).
   Seed 0 now has 226 ms. **Five seeds of 60 still miss:** see [a-leader-must-earn-its-place.md](a-leader-must-earn-its-place.md).
 - **Test.** `so_does_one_that_searches_rashly`, and `watch-successor-is-trusted`.
+## A server stopped while its ring was split between two views
+
+- **Symptom.** In the simulator's rolling restart at f = 2, one save waited 1,009 ms. The test printed that, and asserted nothing of it.
+- **Cause.** A leader resigned just as the ring was due to go home. Five members began the next view, and two entered the home's.
+  The old leader was one of the five, and stopped before the two were fetched, so no quorum was left in either view.
+- **Fix.** A server that is asked to stop also waits for strays, within its five seconds. The longest wait is now 321 ms.
+- **Test.** `a_rolling_restart_hands_leadership_over_first`, which now holds every wait under 500 ms.
+
 ## Still open: a test that passes without its fix
 
 `test_versioning_holds_across_a_split_when_the_secondaries_replay` passed three times of three with the fix to `timeline_until` taken

@@ -39,7 +39,7 @@ pub struct Primary {
     behind_since: Option<Instant>,
     /// A key was made at this start, and is not yet in the log.
     key_is_new: bool,
-    /// Once the server is to stop: when it may, unless it is found leading before then.
+    /// Once the server is to stop: when it may, unless it is found to be needed before then.
     stop_at: Option<Instant>,
     /// Whether the log has been brought level with what was recovered.
     started: bool,
@@ -190,7 +190,7 @@ impl Primary {
             step.rare(RingId::CATALOG, "erased its key on retiring");
             step.forswear_key();
         }
-        if self.stop_at.is_some() && self.seats.iter().any(|seat| seat.is_leading(step)) {
+        if self.stop_at.is_some() && self.seats.iter().any(|seat| seat.is_needed(step)) {
             self.stop_at = Some(now.instant + LINGER);
         } else if self.stop_at.take_if(|at| *at <= now.instant).is_some() {
             step.out.push(Action::Notice(Notice::SteppedDown));

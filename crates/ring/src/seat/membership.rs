@@ -152,7 +152,10 @@ impl Seat {
         self.membership.stopping = true;
     }
 
-    pub fn is_leading(&self, step: &Step) -> bool {
-        self.may_vote(step) && (self.term.leader() == self.me || self.term.promise.tip.is_none())
+    /// Whether the ring would stall if we stopped now: we lead it, or its members are not all in one view yet.
+    pub fn is_needed(&self, step: &Step) -> bool {
+        let has_strays = !self.strays_now(step).is_empty();
+        self.may_vote(step)
+            && (self.term.leader() == self.me || self.term.promise.tip.is_none() || has_strays)
     }
 }

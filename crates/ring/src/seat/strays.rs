@@ -41,7 +41,7 @@ impl Seat {
         fetches
     }
 
-    fn strays_now(&self, step: &Step) -> Vec<ServerId> {
+    pub(super) fn strays_now(&self, step: &Step) -> Vec<ServerId> {
         let now = step.instant();
         let views = self.term.view().next()..=self.leaders_next_view();
         let ahead = self.others().filter(|server| views.contains(&self.term.changes.entered(*server)));

@@ -77,6 +77,7 @@ fn a_rolling_restart_hands_leadership_over_first() {
             longest = longest.max(keep_saving(&mut sim, &[100], |sim| sim.has_voted_since(server, since)));
         }
         println!("f = {faults}: the longest wait was {longest:?}, and {usual:?} before");
+        assert!(longest < Duration::from_millis(500));
         assert_eq!(sim.check(), Ok(()));
     }
 }
