@@ -1,6 +1,7 @@
 //! The closing audit: new clients read back, fresh, every version that was reported saved.
 //!
-//! Each project is read from the live site nearest its home, so that the audit takes seconds.
+//! Each project is read from the live site nearest its home, so that the audit takes seconds. A project
+//! with very many versions is read from all live sites, since one secondary would take many minutes.
 
 use std::cell::Cell;
 use std::collections::BTreeMap;
@@ -20,10 +21,11 @@ use super::{Actor, Recorder, new_client, recovery};
 use crate::clock::{Clock, SECOND};
 use crate::folder::RunFolder;
 use crate::formats::history::{Op, Phase};
-use crate::plan::Plan;
+use crate::plan::{Plan, Project};
 use crate::wan::at_site;
 
 const AUDITORS_PER_SITE: usize = 4;
+const MANY_VERSIONS: usize = 1_000_000;
 
 /// The reads that one auditor has in flight, and the units of content that all of a machine's have.
 const AUDITOR_WINDOW: usize = 512;
@@ -62,17 +64,15 @@ pub async fn run(
     if saved.is_empty() {
         return Ok(Audited { round, remarks: Vec::new() });
     }
-    let sites = plan.people.projects.iter().map(|project| live_site(plan, project.home));
-    let sites: Vec<usize> = sites.collect::<Result<_>>()?;
-    let remarks = recovery::ensure_quorums(plan, sites[0]).await?;
+    let sites = sites_of_projects(plan, &saved)?;
+    let remarks = recovery::ensure_quorums(plan, sites[0][0]).await?;
 
     eprintln!("auditing {} versions", saved.len());
     let mut shares = BTreeMap::<(usize, usize), Vec<Saved>>::new();
     for (index, version) in saved.into_iter().enumerate() {
-        shares
-            .entry((sites[version.file.project as usize], index % AUDITORS_PER_SITE))
-            .or_default()
-            .push(version);
+        let sites = &sites[version.file.project as usize];
+        let site = sites[index / AUDITORS_PER_SITE % sites.len()];
+        shares.entry((site, index % AUDITORS_PER_SITE)).or_default().push(version);
     }
     let (recorder, window) =
         (Recorder::start(&history, false)?, Arc::new(Semaphore::new(MACHINE_WINDOW as usize)));
@@ -85,6 +85,18 @@ pub async fn run(
     try_join_all(auditors).await?;
     recorder.finish().await?;
     Ok(Audited { round, remarks })
+}
+
+/// Where each project is read from.
+fn sites_of_projects(plan: &Plan, saved: &[Saved]) -> Result<Vec<Vec<usize>>> {
+    let mut versions = vec![0; plan.people.projects.len()];
+    saved.iter().for_each(|version| versions[version.file.project as usize] += 1);
+    let sites = |(project, versions): (&Project, usize)| {
+        let nears =
+            if versions < MANY_VERSIONS { project.home..project.home + 1 } else { 0..plan.setup.sites() };
+        nears.map(|near| live_site(plan, near)).collect()
+    };
+    plan.people.projects.iter().zip(versions).map(sites).collect()
 }
 
 /// One of this machine's own, if any of those is live.

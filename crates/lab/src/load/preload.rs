@@ -100,8 +100,12 @@ async fn fill_large(plan: &'static Plan, index: usize, pens: &[Pen], window: &Ar
         at_site(plan, site, move || async move {
             let user = new_client(plan, site).user(project.owner.clone());
             let number = Cast::Preloader.number(plan, 0, nth * plan.people.projects.len() + index);
-            let files = plan.people.preloaded(index).skip(nth).step_by(clients);
-            fill(&Actor { plan, user, number, pen, site }, files, LARGE_PROJECT_WINDOW, &window).await
+            let mut files: Vec<_> = plan.people.preloaded(index).skip(nth).step_by(clients).collect();
+            if plan.setup.workload.preload.in_order {
+                files.sort_by_cached_key(|file| file.scattered());
+            }
+            let actor = Actor { plan, user, number, pen, site };
+            fill(&actor, files.into_iter(), LARGE_PROJECT_WINDOW, &window).await
         })
     };
     try_join_all((0..clients).map(client)).await.map(drop)

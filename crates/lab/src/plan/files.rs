@@ -34,8 +34,13 @@ pub struct FileId {
 impl FileId {
     /// Names are scattered, so that neither popular nor new files are neighbours in the Merkle map.
     pub fn path(self) -> String {
-        let scattered = Rng::seed_from_u64(self.as_u64()).random::<u32>();
+        let scattered = self.scattered();
         format!("{:02x}/{:06x}-{}", scattered >> 24, scattered & 0xff_ffff, self.number)
+    }
+
+    /// What its path starts with.
+    pub fn scattered(self) -> u32 {
+        Rng::seed_from_u64(self.as_u64()).random()
     }
 
     /// The inverse of [`Self::path`].

@@ -53,6 +53,8 @@ pub struct Cluster {
 #[serde(deny_unknown_fields, default)]
 pub struct Preload {
     pub size: Size,
+    /// Large projects are filled in the order of their names, which costs the servers far less.
+    pub in_order: bool,
 }
 
 /// Lognormal bytes.
