@@ -25,6 +25,8 @@ use crate::turn::Turn;
 const CUT_OFF: Duration = Duration::from_secs(3);
 /// Between a follower's checkpoints, and up to as long again at random. It bounds the nodes in memory.
 const CHECKPOINT_EVERY: Duration = Duration::from_secs(10);
+/// This many updates cut the wait short, since each may leave several kB of new nodes.
+const CHECKPOINT_UPDATES: usize = 20_000;
 
 /// A `Behind` this soon after a `Copied` crossed it on the way. If it is meant, it is repeated.
 const CROSSING: Duration = Duration::from_millis(200);
@@ -58,6 +60,10 @@ struct Following {
     parent: Parent,
     cut_off_at: Instant,
     checkpoint_at: Instant,
+    /// Since the last checkpoint.
+    updates: usize,
+    /// The next waits for this one, or a slow disk would have a queue of states to keep in memory.
+    storing: Option<Ticket>,
     /// The root that we last checkpointed.
     stored: Hash,
 }
@@ -214,6 +220,9 @@ impl Holding {
     }
 
     pub fn on_checkpointed(&mut self, turn: &mut Turn, ticket: Ticket) {
+        if let Some(following) = &mut self.following {
+            following.storing.take_if(|storing| *storing <= ticket);
+        }
         let Some(snapshot) = self.transfer.as_ref().and_then(|transfer| transfer.stored(ticket)) else {
             return;
         };
@@ -316,6 +325,7 @@ impl Holding {
             Some(Ok(Pushed::Level)) => self.current |= !more,
             Some(Ok(Pushed::Advance(snapshot, blocks, offshoots))) => {
                 self.newborn.extend(offshoots);
+                following.updates += blocks.iter().map(|block| block.batch.entries.len()).sum::<usize>();
                 following.cut_off_at = turn.after(CUT_OFF);
                 self.current |= !more;
                 self.advance(turn, snapshot, blocks);
@@ -402,6 +412,8 @@ impl Holding {
                 parent: Parent::new(turn, &self.lineage),
                 cut_off_at: turn.after(CUT_OFF),
                 checkpoint_at: turn.after(CHECKPOINT_EVERY + turn.jitter(CHECKPOINT_EVERY)),
+                updates: 0,
+                storing: None,
                 stored: self.chain.as_ref().map_or(Hash::default(), |chain| chain.head().root),
             });
         } else if !wanted && self.following.take().is_some() {
@@ -421,10 +433,12 @@ impl Holding {
         }
         let Some(chain) = self.chain.as_ref().filter(|_| !self.damaged) else { return };
         self.current |= turn.passed(following.cut_off_at);
-        if turn.passed(following.checkpoint_at) {
+        let is_due = turn.passed(following.checkpoint_at) || following.updates >= CHECKPOINT_UPDATES;
+        if is_due && following.storing.is_none() {
+            following.updates = 0;
             following.checkpoint_at = turn.after(CHECKPOINT_EVERY + turn.jitter(CHECKPOINT_EVERY));
             if std::mem::replace(&mut following.stored, chain.head().root) != chain.head().root {
-                turn.checkpoint(chain.snapshot.clone());
+                following.storing = Some(turn.checkpoint(chain.snapshot.clone()));
             }
         }
     }
