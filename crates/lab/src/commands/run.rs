@@ -166,6 +166,10 @@ async fn conduct(
     clock.reach(plan.calm_us()).await;
     (info.echoes, info.probes, info.lateness_us) = (echoes, findings.probes, findings.lateness_us);
     info.resources.extend(findings.resources);
+    // A long audit may be cut short, and made later by `keel-lab audit`.
+    let mut so_far = info.clone();
+    cluster.account(&findings.lies, &mut so_far);
+    so_far.write(folder.root())?;
 
     let folders = [folder.root().to_owned()];
     let saved = spawn_blocking(move || saved::read(plan, &folders)).await??;
