@@ -53,6 +53,22 @@ fn old_nodes_go_after_their_grace_and_live_ones_never() {
 }
 
 #[test]
+fn no_restart_cuts_a_grace_short() {
+    for (grace, spared) in [(Duration::ZERO, 3), (Duration::from_secs(3600), usize::MAX)] {
+        let (mut server, mut roots) = (Server::new(Role::Primary), Vec::new());
+        (server.config.node_grace, server.config.memory_bytes) = (grace, 1 << 20);
+        for checkpoints in [1, 1, 2, 3, 4].repeat(3) {
+            let height = roots.len() as u64;
+            roots.extend(churn(&server, &server.start(), height..height + checkpoints));
+            let running = server.start();
+            let mut recent = roots.iter().rev().take(spared);
+            assert!(recent.all(|root| size_of_state(&running, *root).is_some()));
+        }
+        assert_eq!(size_of_state(&server.start(), roots[5]).is_none(), grace.is_zero());
+    }
+}
+
+#[test]
 fn dead_nodes_leave_a_cache_that_has_room_for_them() {
     let mut server = Server::new(Role::Secondary);
     server.config.node_grace = Duration::ZERO;
