@@ -71,7 +71,7 @@ fn no_restart_cuts_a_grace_short() {
 #[test]
 fn dead_nodes_leave_a_cache_that_has_room_for_them() {
     let mut server = Server::new(Role::Secondary);
-    server.config.node_grace = Duration::ZERO;
+    (server.config.node_grace, server.config.memory_bytes) = (Duration::ZERO, 1 << 30);
     let running = server.start();
     let roots = churn(&server, &running, 0..50);
     assert!(size_of_state(&running, roots[5]).is_none() && size_of_state(&running, roots[49]).is_some());
@@ -81,11 +81,11 @@ fn dead_nodes_leave_a_cache_that_has_room_for_them() {
 fn a_recovery_that_goes_back_brings_dead_nodes_to_life() {
     let server = server_with(Duration::ZERO);
     let running = server.start();
-    let kept = saved(&State::empty(running.store.nodes(RING)), 0..FILES);
+    let kept = saved(&State::empty(running.store.nodes(RING)), 0..4 * FILES);
     let last = server.certify(1, &kept);
     running.checkpoint(last.clone());
     // This retires the first nodes, which are due to go two checkpoints later.
-    let lost = saved(&saved(&kept, 0..FILES), 0..FILES);
+    let lost = saved(&kept, 0..4 * FILES);
     running.checkpoint(server.certify(100, &lost));
 
     // A copy finds every node on the disk, and so fetches none.
