@@ -11,6 +11,7 @@ use keel_proof::{Cut, KeyRange, ProjectId, ServerId, SiteId, Succession, Verifie
 
 use super::content::{Detours, PoorRelays};
 use super::gate::Gate;
+use super::overtaken::Overtaken;
 use super::probation::Probation;
 use super::route::Route;
 use super::suspicion::Suspicion;
@@ -36,6 +37,7 @@ pub struct Knowledge {
     servers: Servers,
     pub(crate) suspicion: Suspicion,
     pub(super) hedges: Hedges,
+    pub(super) overtaken: Overtaken,
     pub(crate) poor_relays: PoorRelays,
     pub(crate) detours: BTreeMap<RingId, Detours>,
     /// The rings whose gates may have someone to admit.
@@ -80,6 +82,7 @@ impl Knowledge {
             servers: Servers::default(),
             suspicion: Suspicion::new(),
             hedges: Hedges::default(),
+            overtaken: Overtaken::default(),
             poor_relays: PoorRelays::default(),
             detours: BTreeMap::new(),
             stirred: Vec::new(),

@@ -10,6 +10,7 @@ mod errand;
 mod gate;
 mod knowledge;
 mod lateness;
+mod overtaken;
 mod probation;
 mod read;
 mod reroute;
@@ -270,6 +271,9 @@ impl Core {
 
     pub fn receive(&mut self, now: Now, from: ServerId, tag: Tag, reply: Reply, out: &mut Vec<Output>) {
         self.knowledge.hedges.heard(now.instant, from);
+        if !matches!(reply, Reply::Declined(_)) {
+            self.knowledge.overtaken.answered(from, tag);
+        }
         self.run(now, tag, out, |errand, turn| errand.hear(turn, from, reply));
         self.admit(now, out);
     }

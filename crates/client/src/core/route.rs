@@ -155,6 +155,10 @@ impl Route {
         self.deserted_since.is_some_and(|since| now.since(since) >= DESERTION)
     }
 
+    pub fn is_local_member(&self, server: ServerId) -> bool {
+        self.stops[..self.local].iter().any(|stop| stop.server == server && stop.duty == Duty::Member)
+    }
+
     pub fn is_local(&self, server: ServerId) -> bool {
         self.stops[..self.local].iter().any(|stop| stop.server == server)
     }

@@ -13,6 +13,7 @@ use keel_wire::reply::{Declined, Reply};
 
 use super::Done;
 use super::errand::{Errand, Step, Troubles, Turn};
+use super::overtaken::Debt;
 use crate::{Account, Error, Trouble};
 
 const FIRST_PAUSE: Duration = Duration::from_millis(50);
@@ -117,6 +118,9 @@ impl<Q: Question> Search<Q> {
     /// Gives up waiting for the last server alone.
     fn move_on(&mut self, turn: &mut Turn) {
         let now = turn.now.instant;
+        while let Some(debt) = turn.knowledge.overtaken.next_missed(now) {
+            turn.knowledge.route(debt.ring, debt.fresh).0.missed(now, debt.server);
+        }
         let (route, servers) = turn.knowledge.route(self.ring, self.fresh);
         match self.awaited.take() {
             Some(server) if now >= self.due => self.late.push(server),
@@ -147,8 +151,16 @@ impl<Q: Question> Search<Q> {
     fn found(&self, turn: &mut Turn, server: ServerId) {
         let Some(asked) = self.asked_at(server) else { return };
         let (now, (route, _)) = (turn.now.instant, turn.knowledge.route(self.ring, self.fresh));
-        if route.answered(server, asked, now.since(asked + self.allowance)) {
-            self.late.iter().filter(|late| **late != server).for_each(|late| route.missed(now, *late));
+        if !route.answered(server, asked, now.since(asked + self.allowance)) {
+            return;
+        }
+        let (ring, fresh, by_member) = (self.ring, self.fresh, route.is_local_member(server));
+        for &late in self.late.iter().filter(|late| **late != server) {
+            if by_member {
+                turn.knowledge.overtaken.note(now, Debt { tag: turn.tag, server: late, ring, fresh });
+            } else {
+                turn.knowledge.route(ring, fresh).0.missed(now, late);
+            }
         }
     }
 

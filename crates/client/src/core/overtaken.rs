@@ -1,0 +1,38 @@
+//! Reads that our site's member answered before the secondary that was asked first.
+//!
+//! A secondary that is merely busy answers soon after, and that is not held against it. If it were, a busy
+//! moment would move its readers to the member, and saves would wait behind them.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use keel_machine::Instant;
+use keel_proof::{RingId, ServerId};
+use keel_wire::Tag;
+
+const GRACE: Duration = Duration::from_millis(40);
+
+/// Oldest first. Only hedged reads come here, and those are few.
+#[derive(Default)]
+pub(crate) struct Overtaken(VecDeque<(Instant, Debt)>);
+
+pub(crate) struct Debt {
+    pub tag: Tag,
+    pub server: ServerId,
+    pub ring: RingId,
+    pub fresh: bool,
+}
+
+impl Overtaken {
+    pub fn note(&mut self, now: Instant, debt: Debt) {
+        self.0.push_back((now + GRACE, debt));
+    }
+
+    pub fn answered(&mut self, server: ServerId, tag: Tag) {
+        self.0.retain(|(_, debt)| (debt.server, debt.tag) != (server, tag));
+    }
+
+    pub fn next_missed(&mut self, now: Instant) -> Option<Debt> {
+        self.0.pop_front_if(|(due, _)| *due <= now).map(|(_, debt)| debt)
+    }
+}
