@@ -544,3 +544,11 @@ profile before each request and writes it before each answer, with one write for
 out, probably because a secondary that replays is soon avoided. With `slow_feed` of 3 s on all eight primaries, and a second
 gateway with a profile of its own, a put without the fix did lose its version id, and with the fix none did. But eight such
 primaries are beyond the promise, and that test often timed out either way, so it was not kept.
+
+## A member that kept stalling never complained
+
+**Symptom.** In the independent check on a starved machine, three members took 27 s to replace a leader that had lost its disk.
+**Cause.** A member that finds its own timer late blames nobody, and starts its clocks again. One that is late every few hundred
+ms never gets to the end of any, and its complaint was needed. **Fix.** It also counts the ticks at which it was fit to judge and
+saw no certificate. No excuse takes those back. And a ring no longer skips to a dead leader's next view to take in a stray.
+**Test.** `a_member_that_keeps_stalling_still_complains_of_a_dead_leader`. The second change has none.

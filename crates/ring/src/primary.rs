@@ -19,7 +19,7 @@ use crate::seats::Seats;
 use crate::step::{Shared, Step, keys_from};
 
 /// How often the timers are looked at.
-const TICK: Duration = Duration::from_millis(50);
+pub(crate) const TICK: Duration = Duration::from_millis(50);
 
 /// A tick or a sync this late starts the leaders' clocks afresh. Less only adds to the drag.
 const OWN_STALL: Duration = Duration::from_millis(200);

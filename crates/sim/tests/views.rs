@@ -218,3 +218,21 @@ fn a_network_that_is_slower_than_configured_deposes_nobody() {
     }
     assert_eq!(sim.rare.get("deposed a leader"), None);
 }
+
+/// Each stall excuses the leader, and at f = 1 with the leader dead, every other member's complaint is needed.
+#[test]
+fn a_member_that_keeps_stalling_still_complains_of_a_dead_leader() {
+    let mut sim = Sim::new(0, Shape::tolerating(1), Detail::Faults);
+    timed_save(&mut sim);
+    sim.kill(sim.leader(RING));
+    let save = sim.ask(0, Ask::Save(sim.file("a"), vec![1].into(), Condition::Always));
+    let is_saved = |sim: &Sim| sim.history.calls.last().is_some_and(|call| call.ended.is_some());
+    for _ in 0..25 {
+        sim.pause(ServerId(3));
+        sim.run_for(Duration::from_millis(140));
+        sim.resume(ServerId(3));
+        sim.run_for(Duration::from_millis(200));
+    }
+    assert!(is_saved(&sim), "{save:?} still waits");
+    assert_eq!(sim.check(), Ok(()));
+}

@@ -27,7 +27,9 @@ impl Seat {
     /// The view to ask for, if a stray has waited long enough.
     pub(super) fn view_for_strays(&mut self, step: &Step) -> Option<View> {
         let now = step.instant();
-        let any = self.term.promise.tip.is_some() && !self.strays_now(step).is_empty();
+        // The view that takes them in has the same leader.
+        let led = self.term.leader() == self.me || self.peers.fit_for(now, self.term.leader()).is_some();
+        let any = led && self.term.promise.tip.is_some() && !self.strays_now(step).is_empty();
         self.strays.since = any.then(|| self.strays.since.unwrap_or(now));
         (now.since(self.strays.since?) >= PATIENCE).then(|| self.leaders_next_view())
     }

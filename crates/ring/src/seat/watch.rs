@@ -22,10 +22,15 @@ use super::flight::QUEUEING;
 use super::patience::Patience;
 use super::peers::SILENCE;
 use super::propose::HEARTBEAT;
+use crate::primary::TICK;
 use crate::step::{Step, delay_to};
 
 /// For batching and scheduling. A malicious leader can add about this much to a save.
 const SLACK: Duration = Duration::from_millis(60);
+
+/// A member that stalls again and again excuses the leader each time, so its other clocks never run out.
+/// Longer than a heartbeat and the grace at a start together.
+const BARREN: Duration = Duration::from_secs(3);
 
 /// How long we keep a request that the leader is excused, in case it is replaced for another.
 const KEPT_IF_EXCUSED: Duration = Duration::from_secs(1);
@@ -44,6 +49,8 @@ pub(super) struct Watch {
     /// No clock runs from before this.
     excused_until: Instant,
     last_certified: Instant,
+    /// The ticks since then, or since the view changed, at which we were fit to judge. No excuse takes them back.
+    barren_ticks: u32,
     /// Since when a new view has owed its first certificate. Beginning late earns its leader no more time.
     unproven_since: Option<Instant>,
     patience: Patience,
@@ -64,6 +71,7 @@ impl Watch {
             opened: now,
             excused_until: now,
             last_certified: now,
+            barren_ticks: 0,
             unproven_since: None,
             patience: Patience::default(),
             next_look: None,
@@ -94,6 +102,7 @@ impl Watch {
 
     pub fn certified(&mut self, now: Instant, height: Height) {
         self.last_certified = now;
+        self.barren_ticks = 0;
         self.unproven_since = None;
         self.patience.certified(now, height);
     }
@@ -164,6 +173,7 @@ impl Seat {
         {
             self.watch.patience.forget_failures();
         }
+        self.watch.barren_ticks = self.watch.barren_ticks.saturating_add(u32::from(!changing_alone));
         if changing_alone {
             self.watch.excuse(now);
         } else if self.should_resign() {
@@ -196,6 +206,8 @@ impl Seat {
             Some("complained of a leader that cheated")
         } else if self.watch.resigned || self.leader_is_silent(step) {
             Some("complained of a leader that is gone")
+        } else if TICK * self.watch.barren_ticks > BARREN + bound * 3 / 2 + stretch {
+            Some("complained of a leader that certifies nothing")
         } else if self.term.promise.tip.is_none() {
             let late = self.watch.undisturbed_for(now) > bound * 3 / 2 + stretch;
             late.then_some("complained of a view that did not begin")
@@ -287,6 +299,7 @@ impl Seat {
         self.watch.led |= leader == self.me;
         (self.watch.resigned, self.watch.cheated) = (false, false);
         self.watch.unproven_since = Some(now);
+        self.watch.barren_ticks = 0;
         self.watch.excused_until = now;
     }
 
