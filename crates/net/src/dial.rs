@@ -178,7 +178,7 @@ impl Task {
             return self.converse(stream).await;
         }
         let task = Arc::clone(self);
-        haul::run_on(haul::haulers()?, async move {
+        haul::run(async move {
             haul::adopt(stream.get_mut().0)?;
             task.converse(stream).await
         })

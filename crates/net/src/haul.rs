@@ -11,7 +11,7 @@ use std::sync::LazyLock;
 use std::{io, thread};
 
 use tokio::net::TcpStream;
-use tokio::runtime::{Builder, Handle, Runtime};
+use tokio::runtime::{Builder, Runtime};
 use tokio::task::JoinSet;
 
 use crate::LinkError;
@@ -29,17 +29,13 @@ static HAULERS: LazyLock<io::Result<Runtime>> = LazyLock::new(|| {
     Builder::new_multi_thread().worker_threads(threads).thread_name(BULK_THREAD).enable_all().build()
 });
 
-pub(crate) fn haulers() -> io::Result<&'static Handle> {
-    HAULERS.as_ref().map(Runtime::handle).map_err(|error| error.kind().into())
-}
-
-/// Runs a connection on other threads, until it ends or this is dropped. It must [`adopt`] its socket.
-pub(crate) async fn run_on(
-    threads: &Handle,
+/// Runs a connection on those threads, until it ends or this is dropped. It must [`adopt`] its socket.
+pub(crate) async fn run(
     connection: impl Future<Output = Result<Infallible, LinkError>> + Send + 'static,
 ) -> Result<Infallible, LinkError> {
+    let haulers = HAULERS.as_ref().map_err(|error| io::Error::from(error.kind()))?;
     let mut task = JoinSet::new();
-    task.spawn_on(connection, threads);
+    task.spawn_on(connection, haulers.handle());
     task.join_next().await.and_then(Result::ok).unwrap_or(Err(LinkError::Closed))
 }
 

@@ -11,12 +11,11 @@ use tokio::net::TcpListener;
 use tokio::runtime::Handle;
 
 use crate::accept::{Acceptor, Clients};
-use crate::{Dialled, Endpoint, Express, Frame, Inbox, LinkError, LinkEvent, Meter, Wan};
+use crate::{Dialled, Endpoint, Frame, Inbox, LinkError, LinkEvent, Meter, Wan};
 
 pub struct Network {
     endpoint: Endpoint,
     runtime: Handle,
-    express: Option<Express>,
     directory: Arc<RwLock<Arc<Directory>>>,
     dialled: RwLock<HashMap<(ServerId, Lane), Dialled>>,
     clients: Arc<Clients>,
@@ -28,19 +27,13 @@ impl Network {
     pub fn new(endpoint: Endpoint, directory: Arc<Directory>, wan: Option<Arc<dyn Wan>>) -> Self {
         let directory = Arc::new(RwLock::new(directory));
         let (dialled, clients) = Default::default();
-        Self { endpoint, runtime: Handle::current(), express: None, directory, dialled, clients, wan }
-    }
-
-    /// Before any link is made.
-    pub fn with_express(self, express: Option<Express>) -> Self {
-        Self { express, ..self }
+        Self { endpoint, runtime: Handle::current(), directory, dialled, clients, wan }
     }
 
     /// Accepts connections in the background, for as long as the runtime lives.
     pub fn serve(&self, listener: TcpListener, inbox: Arc<impl Inbox>) {
         let (directory, clients) = (Arc::clone(&self.directory), Arc::clone(&self.clients));
-        let acceptor =
-            Acceptor::new(&self.endpoint, directory, clients, self.wan.clone(), self.express.clone(), inbox);
+        let acceptor = Acceptor::new(&self.endpoint, directory, clients, self.wan.clone(), inbox);
         self.runtime.spawn(Arc::new(acceptor).run(listener));
     }
 
@@ -88,8 +81,7 @@ impl Network {
         let mut dialled = self.dialled.write();
         let directory = self.directory.read();
         let to = directory.servers.get(&server)?;
-        let express = self.express.as_ref().and_then(|express| express.thread_for(&directory, server, lane));
-        let _entered = express.as_ref().unwrap_or(&self.runtime).enter();
+        let _entered = self.runtime.enter();
         Some(act(dialled
             .entry((server, lane))
             .or_insert_with(|| self.endpoint.link(to, lane, logger(to, lane)))))

@@ -63,7 +63,7 @@ impl Config {
     /// Few, since each idle thread that is woken to look for work costs as much as a small message.
     pub(crate) fn network_threads(&self, role: Role) -> usize {
         let wanted = match (self.threads, role) {
-            (0, Role::Primary) => 1,
+            (0, Role::Primary) => 2,
             (0, Role::Secondary) => 1,
             (chosen, _) => return chosen,
         };

@@ -66,12 +66,6 @@ impl Server {
         report_panics(stop.clone());
 
         let runtime = network_runtime(config.network_threads(me.role), me.role)?;
-        let thread =
-            || network_runtime(1, me.role).map(|runtime| Box::leak(Box::new(runtime)).handle().clone());
-        let express = match me.role {
-            Role::Primary => Some(keel_net::Express { votes: thread()?, batches: thread()? }),
-            Role::Secondary => None,
-        };
         let entered = runtime.enter();
         survive_file_size_limit();
 
@@ -85,8 +79,7 @@ impl Server {
         let address = config.listen.as_ref().unwrap_or(&me.address);
         let (listener, metrics) = (listen(address)?, config.metrics.as_deref().map(listen).transpose()?);
         let endpoint = Endpoint::server(directory.cluster, &identity, &me);
-        let network =
-            Arc::new(Network::new(endpoint, Arc::clone(&directory), hooks.wan).with_express(express));
+        let network = Arc::new(Network::new(endpoint, Arc::clone(&directory), hooks.wan));
         // A quarter of the open files is kept for the disk and for other servers.
         let connections = usize::try_from(open_files / 4 * 3).unwrap_or(usize::MAX);
         network.limit_clients(memory.clients.min(connections), memory.replies);

@@ -8,7 +8,6 @@ mod reader;
 
 use std::collections::{BTreeMap, HashMap};
 use std::convert::Infallible;
-use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
@@ -19,7 +18,6 @@ use keel_proof::{Directory, PublicKey, ServerId};
 use keel_wire::{Lane, Message};
 use parking_lot::{Mutex, RwLock};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::runtime::Handle;
 use tokio::sync::{Semaphore, oneshot};
 use tokio::time::{sleep, timeout};
 use tokio_rustls::{TlsAcceptor, server::TlsStream};
@@ -31,7 +29,7 @@ use crate::hello::{GREETING_BYTES, Hello, Welcome};
 use crate::outbox::Outbox;
 use crate::strands::STRANDS;
 use crate::wan::Path;
-use crate::{Endpoint, Express, Frame, LinkError, Meter, Refusal, Wan, frame, haul, socket, tls};
+use crate::{Endpoint, Frame, LinkError, Meter, Refusal, Wan, frame, haul, socket, tls};
 
 const HANDSHAKES: usize = 1024;
 
@@ -59,7 +57,6 @@ pub(crate) struct Acceptor<I> {
     meter: Arc<Meter>,
     directory: Arc<RwLock<Arc<Directory>>>,
     wan: Option<Arc<dyn Wan>>,
-    express: Option<Express>,
     inbox: Arc<I>,
     /// By the number of the connection, so oldest first.
     handshakes: Mutex<BTreeMap<u64, Lease>>,
@@ -75,13 +72,12 @@ impl<I: Inbox> Acceptor<I> {
         directory: Arc<RwLock<Arc<Directory>>>,
         clients: Arc<Clients>,
         wan: Option<Arc<dyn Wan>>,
-        express: Option<Express>,
         inbox: Arc<I>,
     ) -> Self {
         let (tls, meter) = (endpoint.credentials.acceptor(), Arc::clone(endpoint.meter()));
         let (handshakes, servers, warned) = Default::default();
         let arriving = Semaphore::new(ARRIVING_BYTES);
-        Self { tls, meter, directory, wan, express, inbox, handshakes, servers, clients, arriving, warned }
+        Self { tls, meter, directory, wan, inbox, handshakes, servers, clients, arriving, warned }
     }
 
     pub async fn run(self: Arc<Self>, listener: TcpListener) {
@@ -126,23 +122,15 @@ impl<I: Inbox> Acceptor<I> {
         };
         socket::suit_to(hello.lane, connection.get_ref().0);
         let link = Link { number, key };
-        let Some(threads) = self.other_threads_for(&hello)? else {
+        if hello.strand == 0 {
             return self.admit(connection, link, hello).await;
-        };
+        }
         let acceptor = Arc::clone(self);
-        haul::run_on(&threads, async move {
+        haul::run(async move {
             haul::adopt(connection.get_mut().0)?;
             acceptor.admit(connection, link, hello).await
         })
         .await
-    }
-
-    fn other_threads_for(&self, hello: &Hello) -> io::Result<Option<Handle>> {
-        if hello.strand > 0 {
-            return haul::haulers().cloned().map(Some);
-        }
-        let express = self.express.as_ref().zip(hello.dialer.server);
-        Ok(express.and_then(|(express, peer)| express.thread_for(&self.directory.read(), peer, hello.lane)))
     }
 
     /// Gives the connection its place, as a server's or a client's, for as long as it lasts.
