@@ -31,3 +31,7 @@ It also removed a rule. A group used to count as torn if its chunks were missing
 
 The first and fifth were on hosts that were short of cores: they took 8 ms under a light load too. They spoilt that run's saves
 (34 and 151, against 32 and 75), so it shows the syncs and no more.
+
+**On one machine** eight primaries now write 450 MB/s to one disk, against 290. That disk's file system has no journal, so there is
+little to gain. In two pairs of runs with and without carrying, the worst p99 was 6,743 against 370 while the host was taking the
+machine's time, and 633 against 692 when it was not. We kept it for separate machines, which are what Keel is for.

@@ -25,3 +25,27 @@ The variants were applied to the running processes from outside, so no commit ho
 wrong for a workload that loads one site, so the runs follow what each site has lately used. It is a change to the lab and not to
 Keel: real sites have machines of their own. So a comparison with an older commit on one machine overstates what Keel itself
 gained, unless the new one is run with `--any-core`. `docs/benchmarks.md` gives both.
+
+## What tips a full machine over
+
+Even so the machine is 85% busy at peak, and when its host took 5 to 15% of its time, waits grew tenfold. The bytes sent showed how.
+The primaries sent 405 MB/s in a good run and up to 770 in a bad one, and the secondaries as much less. A secondary that was a little
+late lost its readers to the site's member, whose network threads then kept votes waiting.
+
+We tried two cures, in turns, in runs of 10 s. The host calmed down as they went, so each line has an early run and a late one.
+
+| | host took | excess: median, worst p99 | primaries sent, MB/s | host took | excess | sent |
+|---|---|---|---|---|---|---|
+| as it was | 2% | 95, 383 | 476 | 1% | 65, 165 | 425 |
+| votes and batches on threads of their own (20d2916) | 2% | 92, 378 | 510 | 0% | 53, 184 | 418 |
+| **lateness never moves readers** | 16% | 155, 368 | 424 | 0% | 48, 104 | 404 |
+| both | 11% | 137, 458 | 429 | 0% | 53, 226 | 408 |
+
+In an earlier set, as it was, 8% gave 461 and 6,743, with 768 MB/s. So the second cure bends where the first design broke, and the
+threads bought nothing that we could see.
+
+Never moving readers would leave them with a secondary that drops reads, so what we kept is milder: a secondary that answers within
+40 ms of its site's member is forgiven (`client/src/core/overtaken.rs`). With 80 ms, or with forgiveness when the member is abroad, the
+simulator's trials of slow secondaries missed their bars. The milder rule was not timed against the others.
+
+One run with longer rests on every thread, and one thread for both lanes, gave 42 and 79. It was the last and calmest, so it proves little.
