@@ -16,6 +16,7 @@ use tokio::time::{sleep, timeout};
 use crate::driver::{Clock, Driver};
 use crate::intake::Intake;
 use crate::mailbox::Mailboxes;
+use crate::memory::Shares;
 use crate::monitor::Monitor;
 use crate::process::{
     NETWORK_THREAD, raise_file_limit, refuse_huge_pages, report_panics, survive_file_size_limit,
@@ -58,10 +59,8 @@ impl Server {
             (folder.config()?, folder.identity()?, Arc::new(folder.directory()?));
         let me = directory.servers.values().find(|server| server.identity == identity.public());
         let me = me.ok_or(Error::NotListed(identity.public()))?.clone();
-        let (open_files, memory) = (raise_file_limit(), config.memory(me.role));
-        if !memory.huge_pages {
-            refuse_huge_pages();
-        }
+        let memory = config.memory(me.role);
+        let most_clients = fit_the_process(&memory);
         let (stop, fatal) = mpsc::channel();
         report_panics(stop.clone());
 
@@ -80,9 +79,7 @@ impl Server {
         let (listener, metrics) = (listen(address)?, config.metrics.as_deref().map(listen).transpose()?);
         let endpoint = Endpoint::server(directory.cluster, &identity, &me);
         let network = Arc::new(Network::new(endpoint, Arc::clone(&directory), hooks.wan));
-        // A quarter of the open files is kept for the disk and for other servers.
-        let connections = usize::try_from(open_files / 4 * 3).unwrap_or(usize::MAX);
-        network.limit_clients(memory.clients.min(connections), memory.replies);
+        network.limit_clients(most_clients, memory.replies);
         drop(entered);
 
         let counters = Counters::new(Arc::clone(&network));
@@ -154,6 +151,15 @@ impl Server {
         self.runtime.shutdown_background();
         error
     }
+}
+
+/// Returns how many clients there is room for.
+fn fit_the_process(memory: &Shares) -> usize {
+    if !memory.huge_pages {
+        refuse_huge_pages();
+    }
+    // A quarter of the open files is kept for the disk and for other servers.
+    memory.clients.min(usize::try_from(raise_file_limit() / 4 * 3).unwrap_or(usize::MAX))
 }
 
 fn listen(address: &str) -> Result<TcpListener, Error> {
