@@ -32,12 +32,15 @@ From what Keel was asked to do, the README and `docs/`. The rules are functions 
 
 Promised, and not checked here:
 
-- **Keys and proofs:** the certificates themselves, exported ones, evidence, revoking a user, rights to read, stolen keys, a change of administrators.
-- **Commands:** `mv`, `verify`, `sync --delete`, that a download stays in its folder, quotas, and how long a request and its outcome last.
-- **S3:** listings, checksums, deleting a version, suspended versioning, two gateways that race, and HTTPS.
-- **Operation:** the scrub, challenges, that space comes back, and rolling restarts.
-- **The rest:** hostile clients, wrong clocks, bounds on memory, the order of reads across projects of one ring, that plain reads go on without
-  a quorum, and every figure of speed, with what a liar costs.
+| | why not |
+|---|---|
+| The certificates themselves, exported ones, evidence, stolen keys, a change of administrators, hostile clients, wrong clocks | The record has no signatures, and its users are honest. These are left to Keel's own tests, the simulator and the planted bugs. |
+| That 2f+1 members hold the bytes, the scrub, challenges, that space comes back, bounds on memory, a secondary's limit on clients, mismatched formats | A user cannot see them. Power cuts and lost sites test the first by its effect. |
+| The order of reads across projects of one ring | The record does not say which projects share a ring. |
+| `mv`, `verify`, `sync --delete`, that a download stays in its folder, quotas, revoking a user, rights to read, how long a request and its outcome last | The recorder does not try them. It could. |
+| S3's listings, checksums, conditions on reads and copies, deleting a version, suspended versioning, two gateways that race, HTTPS | Likewise. `cargo xtask s3` has Keel's own tests of the gateway. |
+| Rolling restarts, that a drained server is seated again only as the plan says, and that a profile outlasts a power cut | No run does these. Users' commands and gateways are killed, but their machines keep power. |
+| That plain reads go on without a quorum, and every figure of speed, with what a liar costs | No rule demands an answer to a read before the audit, or times one. The lab does. |
 
 ## Can it fail?
 
@@ -208,3 +211,22 @@ The same reader attacked the new rules, by reading unless a test is named.
 - **Two more bugs** are in [bugs-found.md](bugs-found.md): a liar could be convicted only once, and a leader could lie low to shorten
   its probation. What a busy thread does to the bound is under "What still gets through" in
   [a-leader-must-earn-its-place.md](a-leader-must-earn-its-place.md).
+
+## The last check
+
+One more person who wrote none of Keel read the promises against the README and `docs/` as they then stood, and added to the list of what is
+not checked. One promise had been tried only at f = 1: that the bytes survive f members and a site together. It was run once at f = 2
+(2ce2ae8), as `recovery` with seattle's primary killed too. Both checkers found all 4,404 saved versions after the recovery.
+
+These changes to tests since 8e28821 were read, and their old forms were not run.
+
+| change | verdict |
+|---|---|
+| `mend` asks `keel status` for up to 15 s. | **As strict on what is promised.** It changes what is excused: an unanswered update to a ring of four, from the loss until `recover` ends. The old script demanded an answer of a ring with no quorum, and never tried the recovery. The excuse is wider than it need be, as before: it covers the command line's and S3's updates to any ring of four, however long the recovery takes. |
+| `a_certificate_ends_a_save_raises_the_floor_and_names_the_leader` | **As strict, of a client that has changed.** Every old assertion stands, and one is new. But the last now comes after eight more certificates, so it no longer shows that one is enough to name the leader. |
+| The demo's secondaries have 256 MiB. | **As strict as when `floods_and_deaf_connections…` was written:** the same flood, setting and limit. It had failed, at 281 MiB, because the default had grown to 1 GiB. No test floods a secondary of that default size. |
+| `a_leader_cannot_keep_its_stretch_by_making_every_block_slow` | **Another attack,** rewritten twice. The limit went from 8 s to 15 and then to 6, and the ring can no longer pass by going home. But half of the proposals now get through, and half of all fetches are lost where the leader used to ignore them. The old attack is no longer tried. |
+| `watch-no-probation` is caught by a test of the client, not by a trial. | The same planted bug, and the trial is unchanged. Nothing now shows that the trial needs probation. |
+| The simulated disk orders checkpoints by epoch, then height. | As strict. It follows the real store, which has a new test of a recovery that goes back. |
+| The log's crash test also carries chunks, in up to 180 steps, not 120. | Stricter. It closes a gap: chunks had met torn writes only in the simulator. |
+| `a_link_is_shown_a_new_head…`, and the rest | One more case, or new tests. `seats.rs` became a folder and lost no line but imports. No seed, bar or length of a storm or trial changed, and no planted bug was removed. |
