@@ -549,6 +549,6 @@ primaries are beyond the promise, and that test often timed out either way, so i
 
 **Symptom.** In the independent check on a starved machine, three members took 27 s to replace a leader that had lost its disk.
 **Cause.** A member that finds its own timer late blames nobody, and starts its clocks again. One that is late every few hundred
-ms never gets to the end of any, and its complaint was needed. **Fix.** It also counts the ticks at which it was fit to judge and
-saw no certificate. No excuse takes those back. And a ring no longer skips to a dead leader's next view to take in a stray.
+ms never gets to the end of any, and its complaint was needed. **Fix.** It also adds up the time for which a quorum was in touch
+and certified nothing. No excuse takes that back. And a ring no longer skips to a dead leader's next view to take in a stray.
 **Test.** `a_member_that_keeps_stalling_still_complains_of_a_dead_leader`. The second change has none.

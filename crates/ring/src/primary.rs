@@ -19,10 +19,10 @@ use crate::seats::Seats;
 use crate::step::{Shared, Step, keys_from};
 
 /// How often the timers are looked at.
-pub(crate) const TICK: Duration = Duration::from_millis(50);
+const TICK: Duration = Duration::from_millis(50);
 
 /// A tick or a sync this late starts the leaders' clocks afresh. Less only adds to the drag.
-const OWN_STALL: Duration = Duration::from_millis(200);
+pub(crate) const OWN_STALL: Duration = Duration::from_millis(200);
 
 /// After stepping down, for the requests that came to us to be forwarded and answered.
 const LINGER: Duration = Duration::from_millis(700);

@@ -22,7 +22,7 @@ use super::flight::QUEUEING;
 use super::patience::Patience;
 use super::peers::SILENCE;
 use super::propose::HEARTBEAT;
-use crate::primary::TICK;
+use crate::primary::OWN_STALL;
 use crate::step::{Step, delay_to};
 
 /// For batching and scheduling. A malicious leader can add about this much to a save.
@@ -49,8 +49,9 @@ pub(super) struct Watch {
     /// No clock runs from before this.
     excused_until: Instant,
     last_certified: Instant,
-    /// The ticks since then, or since the view changed, at which we were fit to judge. No excuse takes them back.
-    barren_ticks: u32,
+    /// For how long since then, or since the view changed, a quorum has been in touch. No excuse takes that back.
+    barren: Duration,
+    last_look: Instant,
     /// Since when a new view has owed its first certificate. Beginning late earns its leader no more time.
     unproven_since: Option<Instant>,
     patience: Patience,
@@ -71,7 +72,8 @@ impl Watch {
             opened: now,
             excused_until: now,
             last_certified: now,
-            barren_ticks: 0,
+            barren: Duration::ZERO,
+            last_look: now,
             unproven_since: None,
             patience: Patience::default(),
             next_look: None,
@@ -102,7 +104,7 @@ impl Watch {
 
     pub fn certified(&mut self, now: Instant, height: Height) {
         self.last_certified = now;
-        self.barren_ticks = 0;
+        self.barren = Duration::ZERO;
         self.unproven_since = None;
         self.patience.certified(now, height);
     }
@@ -164,7 +166,12 @@ impl Seat {
         let fit = 1 + self.others().filter(|server| self.peers.fit_for(now, *server).is_some()).count();
         let changing_alone =
             self.term.promise.tip.is_none() && self.entered_count() < self.term.committee.quorum();
-        if stalled || fit < self.term.committee.quorum() {
+        let in_touch = fit >= self.term.committee.quorum();
+        let passed = now.since(std::mem::replace(&mut self.watch.last_look, now));
+        if in_touch && !changing_alone {
+            self.watch.barren += passed.min(OWN_STALL);
+        }
+        if stalled || !in_touch {
             // No leader could have done better.
             return self.watch.excuse(now);
         }
@@ -173,7 +180,7 @@ impl Seat {
         {
             self.watch.patience.forget_failures();
         }
-        self.watch.barren_ticks = self.watch.barren_ticks.saturating_add(u32::from(!changing_alone));
+
         if changing_alone {
             self.watch.excuse(now);
         } else if self.should_resign() {
@@ -206,7 +213,7 @@ impl Seat {
             Some("complained of a leader that cheated")
         } else if self.watch.resigned || self.leader_is_silent(step) {
             Some("complained of a leader that is gone")
-        } else if TICK * self.watch.barren_ticks > BARREN + bound * 3 / 2 + stretch {
+        } else if self.watch.barren > BARREN + bound * 3 / 2 + stretch {
             Some("complained of a leader that certifies nothing")
         } else if self.term.promise.tip.is_none() {
             let late = self.watch.undisturbed_for(now) > bound * 3 / 2 + stretch;
@@ -299,7 +306,7 @@ impl Seat {
         self.watch.led |= leader == self.me;
         (self.watch.resigned, self.watch.cheated) = (false, false);
         self.watch.unproven_since = Some(now);
-        self.watch.barren_ticks = 0;
+        self.watch.barren = Duration::ZERO;
         self.watch.excused_until = now;
     }
 
