@@ -552,3 +552,10 @@ primaries are beyond the promise, and that test often timed out either way, so i
 ms never gets to the end of any, and its complaint was needed. **Fix.** It also adds up the time for which a quorum was in touch
 and certified nothing. No excuse takes that back. And a ring no longer skips to a dead leader's next view to take in a stray.
 **Test.** `a_member_that_keeps_stalling_still_complains_of_a_dead_leader`. The second change has none.
+
+## Two liars in a row each had the longest stretch
+
+**Symptom.** Seed 4254: after its storm, six saves took over 9 s. **Cause.** Once f+1 leaders had failed, each further failure
+lengthened the time allowed. Two slow liars then led in turn, and each used 2.8 s of it. **Fix.** Each step takes f+1 more failures,
+so that one of them is an honest leader's. The drag now covers most of what the stretch was for.
+**Test.** `each_step_of_the_stretch_takes_an_honest_leaders_failure`, and the seed.

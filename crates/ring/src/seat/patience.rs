@@ -18,7 +18,8 @@ use keel_proof::Height;
 const HICCUP: Duration = Duration::from_millis(160);
 const BURST: Duration = Duration::from_millis(1000);
 
-/// After f+1, f+2 and more failed leaders. It is capped low, because the next f may be liars who each use all of it.
+/// A step for every f+1 failed leaders, since only one of those is surely honest. It is capped low, because the next
+/// f may be liars who each use all of it.
 const STRETCHES: [Duration; 3] =
     [Duration::from_millis(400), Duration::from_millis(1200), Duration::from_millis(2800)];
 
@@ -87,10 +88,10 @@ impl Patience {
     }
 
     pub fn leader_failed(&mut self, faults: usize, negligent: bool) {
-        self.failed_leaders = (self.failed_leaders + 1).min(faults + STRETCHES.len());
-        let beyond_liars = self.failed_leaders.saturating_sub(faults);
-        self.stretch = STRETCHES.into_iter().take(beyond_liars).next_back().unwrap_or_default();
-        self.wary = negligent && beyond_liars == 0;
+        self.failed_leaders = self.failed_leaders.saturating_add(1);
+        let surely_honest = self.failed_leaders / (faults + 1);
+        self.stretch = STRETCHES.into_iter().take(surely_honest).next_back().unwrap_or_default();
+        self.wary = negligent && surely_honest == 0;
     }
 
     pub fn view_changed(&mut self, new_leader: bool) {
@@ -118,5 +119,21 @@ impl Patience {
     /// The least that a block has lately taken, each time that enough have been timed.
     pub fn take_pace(&mut self) -> Option<Duration> {
         self.pace.take_if(|pace| pace.until.since(pace.since) >= PROOF).map(|pace| pace.quickest)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Or f liars could earn each other the longest stretch, once one honest leader had failed.
+    #[test]
+    fn each_step_of_the_stretch_takes_an_honest_leaders_failure() {
+        let mut patience = Patience::default();
+        let mut fail = |_| {
+            patience.leader_failed(2, true);
+            patience.stretch().as_millis()
+        };
+        assert_eq!([(); 10].map(&mut fail), [0, 0, 400, 400, 400, 1200, 1200, 1200, 2800, 2800]);
     }
 }
