@@ -5,9 +5,9 @@ use std::time::Duration;
 use keel_machine::Action;
 use keel_proof::Phase::Commit;
 use keel_proof::catalog::Record;
-use keel_proof::{Certificate, Command, Entry, Hash, Head, Height, Op, Order, VersionNumber, View};
+use keel_proof::{Blob, Certificate, Command, Entry, Hash, Head, Height, Op, Order, VersionNumber, View};
 use keel_wire::Message;
-use keel_wire::ring::{Echo, Standing, ToMember, ToRing};
+use keel_wire::ring::{Echo, Standing, ToMember, ToRing, Update};
 
 use crate::peers::{futile, key};
 use crate::stage::{MOMENT, Stage};
@@ -197,4 +197,25 @@ fn f_liars_cannot_stretch_the_bound_with_their_echoes() {
 #[test]
 fn no_measurement_stretches_the_bound_by_more_than_a_second() {
     assert_eq!(time_to_complain(&[0, 1, 2]), time_to_complain(&[]) + Duration::from_secs(1));
+}
+
+/// The member leads, and nobody votes, so its window fills.
+#[test]
+fn a_guaranteed_request_needs_no_room_in_flight() {
+    let mut stage = Stage::new(0);
+    for _ in 0..500 {
+        let entry = request(&mut stage);
+        stage.submit(entry);
+    }
+    stage.run_for(MOMENT);
+    let proposed = [false, true].map(|guaranteed| {
+        let entry = request(&mut stage);
+        let update = Update { entry: entry.clone(), content: Blob::default() };
+        stage.hear(1, ToMember::Forward { update, guaranteed });
+        stage.run_for(MOMENT);
+        stage.said().any(|message| {
+            matches!(message, ToMember::Propose { parcel, .. } if parcel.block.batch.entries.contains(&entry))
+        })
+    });
+    assert_eq!(proposed, [false, true]);
 }
