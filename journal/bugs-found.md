@@ -559,3 +559,10 @@ and certified nothing. No excuse takes that back. And a ring no longer skips to 
 lengthened the time allowed. Two slow liars then led in turn, and each used 2.8 s of it. **Fix.** Each step takes f+1 more failures,
 so that one of them is an honest leader's. The drag now covers most of what the stretch was for.
 **Test.** `each_step_of_the_stretch_takes_an_honest_leaders_failure`, and the seed.
+
+## A joiner erased the key that it had just offered
+
+**Symptom.** Seed 16019: a ring of four stopped for good. **Cause.** A server that had left was told to join again, asked for its seat,
+and lost power. Its record of that order was not synced, so it woke up retired and erased its key. The ring then seated that key. Its
+leader was a liar, which would not admit a new one, and two members could not depose it. **Fix.** A joiner asks only once that record
+is synced. **Test.** `m1_a_joiner_offers_its_key_only_once_it_cannot_forget_that_it_is_joining`.

@@ -9,7 +9,7 @@
 
 use std::time::Duration;
 
-use keel_machine::{Action, Event, Instant, Part, Write};
+use keel_machine::{Action, Event, Instant, Part, Ticket, Write};
 use keel_proof::{Epoch, Head, Mandate, Op, Outcome, RingId};
 use keel_wire::admin::Stocktaking;
 use keel_wire::ring::ToMember;
@@ -36,6 +36,8 @@ const VISIT_SPACING: Duration = Duration::from_secs(1);
 pub(super) struct Membership {
     /// The mandate that gives us a seat, for as long as it applies.
     pub joining: Option<Mandate>,
+    /// The sync that covers its record. A server that forgot it could retire, and erase the key that it offered.
+    joining_sync: Ticket,
     pub stocktaking: Option<Stocktaking>,
     pub updates: u64,
     /// In a row, that ended with something lacking.
@@ -73,6 +75,7 @@ impl Seat {
         if self.membership.joining.as_ref() != Some(&mandate) {
             step.log(self.ring(), SeatRecord::Joining(Box::new(mandate.clone())));
             self.membership.joining = Some(mandate);
+            self.membership.joining_sync = step.sealer.sync_soon();
         }
     }
 
@@ -105,7 +108,8 @@ impl Seat {
         };
         let stocked = stocktaking.lacking == 0 || self.membership.failed_searches >= SEARCHES;
         let recent = step.now.time.since(self.chain.last().head.time) <= JOINER_LAG;
-        if stocked && recent && self.rejoin.is_done() && !self.catch_up.is_copying() {
+        let logged = step.sealer.is_synced(self.membership.joining_sync);
+        if stocked && recent && logged && self.rejoin.is_done() && !self.catch_up.is_copying() {
             step.rare(self.ring(), "asked to join");
             let (epoch, voting) = (self.term.committee.epoch, step.sealer.offer().of(self.ring()));
             self.ask_for_epoch(step, Op::Join { mandate: Box::new(mandate.clone()), epoch, voting });

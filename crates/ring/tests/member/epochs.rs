@@ -11,8 +11,9 @@ use crate::peers::{RING, SPARE, key};
 use crate::stage::{MOMENT, Stage};
 
 /// Whether the spare asks for its seat, with a state of this age and this many versions incomplete.
-fn asks_to_join(age: Duration, lacking: u64) -> bool {
+fn asks_to_join(age: Duration, lacking: u64, disk_is_stuck: bool) -> bool {
     let mut stage = Stage::new(SPARE);
+    stage.disk_is_stuck = disk_is_stuck;
     let [head] = stage.chain(0);
     stage.run_for(age);
     stage.instruct(stage.peers.seating());
@@ -27,9 +28,14 @@ fn asks_to_join(age: Duration, lacking: u64) -> bool {
 
 #[test]
 fn m1_a_joiner_asks_for_its_seat_only_with_a_recent_state_and_all_content() {
-    assert!(asks_to_join(Duration::ZERO, 0));
-    assert!(!asks_to_join(Duration::ZERO, 1));
-    assert!(!asks_to_join(Duration::from_secs(10), 0));
+    assert!(asks_to_join(Duration::ZERO, 0, false));
+    assert!(!asks_to_join(Duration::ZERO, 1, false));
+    assert!(!asks_to_join(Duration::from_secs(10), 0, false));
+}
+
+#[test]
+fn m1_a_joiner_offers_its_key_only_once_it_cannot_forget_that_it_is_joining() {
+    assert!(!asks_to_join(Duration::ZERO, 0, true));
 }
 
 #[test]
