@@ -566,3 +566,9 @@ so that one of them is an honest leader's. The drag now covers most of what the 
 and lost power. Its record of that order was not synced, so it woke up retired and erased its key. The ring then seated that key. Its
 leader was a liar, which would not admit a new one, and two members could not depose it. **Fix.** A joiner asks only once that record
 is synced. **Test.** `m1_a_joiner_offers_its_key_only_once_it_cannot_forget_that_it_is_joining`.
+
+## A closed store was still locked
+
+**Symptom.** `damage_to_any_one_file_does_not_stop_a_start` once found its folder locked. **Cause.** Another test was starting a
+process, which holds a copy of every open file until it runs its program, and a lock lasts while any copy does. **Fix.** The store
+unlocks before it closes. The test is unchanged.

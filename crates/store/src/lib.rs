@@ -76,7 +76,7 @@ pub struct Store {
     /// Dropping it stops the compactor.
     compacting: Option<mpsc::Sender<()>>,
     threads: Vec<thread::JoinHandle<()>>,
-    _lock: File,
+    _lock: Lock,
 }
 
 /// What the store's threads have in common.
@@ -320,12 +320,21 @@ impl Shared {
     }
 }
 
-fn lock(folder: &Path) -> Result<File, Error> {
+struct Lock(File);
+
+impl Drop for Lock {
+    /// Closing is not enough: a child process that is being started has a copy of the file for a moment.
+    fn drop(&mut self) {
+        self.0.unlock().ok();
+    }
+}
+
+fn lock(folder: &Path) -> Result<Lock, Error> {
     let at = |error| Error::at(folder, error);
     fs::create_dir_all(folder).and_then(|()| Device::default().sync_name(folder)).map_err(at)?;
     let file = File::create(folder.join("lock")).map_err(at)?;
     match file.try_lock() {
-        Ok(()) => format::check(folder).map(|()| file).map_err(at),
+        Ok(()) => format::check(folder).map(|()| Lock(file)).map_err(at),
         Err(TryLockError::WouldBlock) => Err(Error::Locked(folder.into())),
         Err(TryLockError::Error(error)) => Err(at(error)),
     }
