@@ -50,3 +50,45 @@ off the next round until the ring had grown again.
   cut a period short (b9f9cd3). A run to three million then peaked at 1.45 GiB, against 1.2 before, though it also ran 40% faster. So the cause is not proven.
 - **That one read for each cold node is cheap enough.** It is while the kernel has the files. Without that, three million files did not carry
   5,000 updates a second. [docs/scaling.md](../docs/scaling.md) has the figures, and this is still open.
+
+## What holds the memory
+
+We sampled a primary's heap, one allocation in each MiB, at 950,000 files of a preload in random order. It had 542 MiB alive and 759 resident.
+
+| | MiB on a primary | on a secondary |
+|---|---|---|
+| map nodes: in the cache, whose limit is 192, or waiting for a checkpoint | 369 | 225 |
+| decoded requests and blocks, which we take for the 32 MiB of recent blocks that are kept for children | 91 | 104 |
+| the index's write buffer and cache | 34 | |
+
+So it is the waiting nodes that follow the rate. A secondary checkpointed by the clock alone, every 10 to 20 s, and did not wait for the last one
+to be stored. Now 20,000 updates cut the wait short, and one is stored at a time (67d0e9f). It then stayed near 600 MiB up to 1.3 million files, but
+the machine was crowded and the rate under 8,000 a second, so that proves little.
+
+A primary still has no hard bound. Its checkpoints share a thread with the collector and the index, and nothing slows the ring while they are late.
+That is our best guess for the 2.8 GiB, and we have not caught it in the act. The allocator is the lesser part: secondaries without huge pages took 6 to 10% less.
+
+## Getting to ten million
+
+A preload in random order takes a quarter of an hour, and one secondary audits some 20,000 versions a second. So the lab can now preload in
+the order of the names, and audits a large project from every site (e299d86). We expected 400 to 500 s for the preload. It began at 30,000 saves a second, fell to
+13,000 after three minutes for a reason that we have not found, and took 610 s. The audit ran at 80,000 reads a second and ended at 15,000, presumably when only
+the farthest site's share was left. Our time limit cut off its last few seconds. Such a preload is kinder to memory than a real flood, and
+[docs/scaling.md](../docs/scaling.md#files) gives both.
+
+## Reading ahead: built, and not kept
+
+"Read a cold map ahead of the parts, on other threads" (9a92129, on the branch `read-ahead`) looks up each arriving request's file on 16 threads, in the
+ring's last checkpoint, which has every node that is only on disk. Nobody waits for them. They start only when over 200 reads of nodes in a second have been slow.
+
+We tried 200,000 files with 8 MiB of cached nodes, at half of `many-files.toml`'s load, and emptied the page cache of the map five times a second.
+
+| four pairs of runs, in ms | saves' median: with, without | reads' median: with, without |
+|---|---|---|
+| 1 | 5,923; 19,284 | 292; 6,906 |
+| 2 | 9,840; 142 | 624; 8.5 |
+| 3 | 155; 230 | 21; 23 |
+| 4 | no answer; 25,763 | 1,189; 4,098 |
+
+The machine's load average was between 50 and 410, and that decided more than the change did. No run carried its load, and all kept every promise.
+With no gain shown, it stays out. It needs a quiet machine, and it reads ahead neither content nor the log that a restart replays.
