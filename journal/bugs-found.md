@@ -572,3 +572,9 @@ is synced. **Test.** `m1_a_joiner_offers_its_key_only_once_it_cannot_forget_that
 **Symptom.** `damage_to_any_one_file_does_not_stop_a_start` once found its folder locked. **Cause.** Another test was starting a
 process, which holds a copy of every open file until it runs its program, and a lock lasts while any copy does. **Fix.** The store
 unlocks before it closes. The test is unchanged.
+
+## An honest member strayed twice
+
+**Symptom.** Seed 29458, the one failure in 125,000: a member had not voted 20 s after the storm. The ring saved without it.
+**Cause.** It had twice entered a view alone, and since a liar can claim that at will, the others would fetch it only once in 55 s.
+**Fix.** Its first turn is free. A third within the minute still waits. **Test.** Only the seed.

@@ -5,6 +5,7 @@
 //! can claim to be a stray, so each member's turns are spaced out as a deposed leader's are, and one
 //! that was lately caught lying gets none: the change of view would hold up every save for its sake.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use keel_machine::Instant;
@@ -20,6 +21,8 @@ const PATIENCE: Duration = Duration::from_secs(2);
 #[derive(Default)]
 pub(super) struct Strays {
     since: Option<Instant>,
+    /// An honest member can stray twice in one bad spell, so its first turn is free.
+    fetched_once: BTreeSet<ServerId>,
     fetched: Bench,
 }
 
@@ -38,7 +41,9 @@ impl Seat {
     pub(super) fn fetches_strays(&mut self, step: &Step, next: View) -> bool {
         let fetches = self.strays.since.take().is_some() && next == self.leaders_next_view();
         for stray in self.strays_now(step).into_iter().filter(|_| fetches) {
-            self.strays.fetched.depose(step.instant(), stray, false);
+            if !self.strays.fetched_once.insert(stray) {
+                self.strays.fetched.depose(step.instant(), stray, false);
+            }
         }
         fetches
     }
