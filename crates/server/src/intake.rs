@@ -9,13 +9,11 @@ use keel_machine::{Link, Part, Peer};
 use keel_net::Inbox;
 use keel_proof::limits::BATCH_ENTRIES;
 use keel_proof::{Entry, Verifier};
-use keel_store::Store;
 use keel_wire::Message;
 use keel_wire::ring::{ToMember, ToRing};
 use tokio::task::coop::consume_budget;
 
 use crate::mailbox::Mailboxes;
-use crate::scouts::Scouts;
 
 /// A check takes 20 to 50 µs. Charging it as this many of tokio's 128 steps a turn makes a busy
 /// connection give way to the others about every half millisecond.
@@ -27,16 +25,11 @@ const TOGETHER: usize = 16;
 pub(crate) struct Intake {
     pub verifier: Verifier,
     pub mailboxes: Arc<Mailboxes>,
-    pub store: Arc<Store>,
-    pub scouts: Arc<Scouts>,
 }
 
 impl Inbox for Intake {
     async fn deliver(&self, from: Peer, message: Message, bytes: usize) {
         let Some(mailbox) = Part::of(&message).and_then(|part| self.mailboxes.get(part)) else { return };
-        if self.store.is_map_cold() {
-            self.scouts.read_ahead(from, &message);
-        }
         for entries in entries(from, &message).chunks(TOGETHER).take(BATCH_ENTRIES / TOGETHER) {
             if self.verifier.foresee(entries).is_err() {
                 break;

@@ -2,7 +2,6 @@
 //!
 //! A message's path: a network thread checks its signatures (`intake`) and queues it (`mailbox`); the
 //! part's thread hands it to the machine (`driver`), and carries out what the machine asks (`world`).
-//! While the map is cold, other threads read what the machine will need (`scouts`).
 
 mod config;
 mod counters;
@@ -14,7 +13,6 @@ mod mailbox;
 mod memory;
 mod monitor;
 mod process;
-mod scouts;
 mod server;
 mod signer;
 mod world;

@@ -21,7 +21,6 @@ use crate::monitor::Monitor;
 use crate::process::{
     NETWORK_THREAD, raise_file_limit, refuse_huge_pages, report_panics, survive_file_size_limit,
 };
-use crate::scouts::Scouts;
 use crate::signer::Signer;
 use crate::world::World;
 use crate::{Config, Counters, Error, Folder};
@@ -74,8 +73,7 @@ impl Server {
         let report = completions(Arc::clone(&mailboxes), stop.clone());
         let (store, recovered) =
             Store::open(&folder.data(), &config.store(me.role), &directory, &verifier, report)?;
-        let (store, scouts) = (Arc::new(store), Arc::new(Scouts::new()?));
-        scouts.note_checkpoints(&recovered.snapshots);
+        let store = Arc::new(store);
 
         let address = config.listen.as_ref().unwrap_or(&me.address);
         let (listener, metrics) = (listen(address)?, config.metrics.as_deref().map(listen).transpose()?);
@@ -85,12 +83,7 @@ impl Server {
         drop(entered);
 
         let counters = Counters::new(Arc::clone(&network));
-        let intake = Intake {
-            verifier: verifier.clone(),
-            mailboxes: mailboxes.clone(),
-            store: store.clone(),
-            scouts: scouts.clone(),
-        };
+        let intake = Intake { verifier: verifier.clone(), mailboxes: mailboxes.clone() };
         let context = Context {
             me: me.id,
             identity,
@@ -112,7 +105,6 @@ impl Server {
             mailboxes,
             network: Arc::clone(&network),
             store,
-            scouts,
             counters,
             observe: hooks.observe,
             monitor,

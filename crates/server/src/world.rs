@@ -12,7 +12,6 @@ use tokio::sync::{Notify, mpsc};
 
 use crate::mailbox::Mailboxes;
 use crate::monitor::MONITOR;
-use crate::scouts::Scouts;
 use crate::signer::Signer;
 use crate::{Counters, Folder, Observe};
 
@@ -22,7 +21,6 @@ pub(crate) struct World {
     pub mailboxes: Arc<Mailboxes>,
     pub network: Arc<Network>,
     pub store: Arc<Store>,
-    pub scouts: Arc<Scouts>,
     pub signer: Signer,
     pub counters: Counters,
     pub observe: Option<Observe>,
@@ -47,10 +45,7 @@ impl World {
             }
             Action::Write(write) => self.store.write(part, write),
             Action::Sync(ticket) => self.store.sync(part, ticket),
-            Action::Checkpoint(ticket, snapshots) => {
-                self.scouts.note_checkpoints(&snapshots);
-                self.store.checkpoint(part, ticket, snapshots);
-            }
+            Action::Checkpoint(ticket, snapshots) => self.store.checkpoint(part, ticket, snapshots),
             Action::Sign(key, digest) => self.signer.sign(part, key, digest),
             Action::Notice(Notice::SteppedDown) => self.stepped_down.notify_one(),
             Action::Notice(notice) => {

@@ -179,11 +179,6 @@ impl Store {
         self.queue(part).push(Job::Checkpoint(ticket, snapshots), 0, true);
     }
 
-    /// Whether many nodes have lately had to wait for the disk, so that reading them ahead would pay.
-    pub fn is_map_cold(&self) -> bool {
-        self.shared.nodes.gauge.is_cold(std::time::Instant::now())
-    }
-
     /// For the depot's changes to the index, which are made at once so that it reads its own writes.
     fn or_fail<T: Default>(&self, result: io::Result<T>) -> T {
         result.unwrap_or_else(|error| {

@@ -54,14 +54,6 @@ impl State {
         lookup::latest(&mut self.0.reader(), key)
     }
 
-    /// Fetches the nodes that a new version of this file would replace, for the sake of the source's cache.
-    pub fn fetch_for_update(&self, key: &Key) -> Result<(), MissingNode> {
-        let mut reader = self.0.reader();
-        let Some(latest) = lookup::latest(&mut reader, key)? else { return Ok(()) };
-        let history = schema::section(key.project, schema::Part::History);
-        reader.get::<Version>(&history, &schema::history_key(&key.path, latest.number)).map(drop)
-    }
-
     pub fn note<T: borsh::BorshDeserialize>(&self, note: Note) -> Result<Option<T>, MissingNode> {
         self.change().note(note)
     }

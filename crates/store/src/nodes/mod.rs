@@ -2,7 +2,6 @@
 
 mod archive;
 mod collector;
-mod gauge;
 mod segment;
 
 use std::collections::{HashMap, HashSet};
@@ -18,7 +17,6 @@ use quick_cache::sync::Cache;
 
 use crate::device::{self, Device};
 use archive::{Archive, Files};
-use gauge::Gauge;
 
 pub use collector::Collector;
 
@@ -34,7 +32,6 @@ const LONGEST_WRITE: Duration = Duration::from_secs(2);
 type Name = (RingId, Hash);
 
 pub struct Nodes {
-    pub gauge: Gauge,
     folder: PathBuf,
     files: Arc<Files>,
     archives: RwLock<HashMap<RingId, Arc<Archive>>>,
@@ -78,17 +75,7 @@ impl Nodes {
             RwLock::new(device::numbers_in(&folder)?.into_iter().map(open).collect::<io::Result<_>>()?);
         let decoded = Cache::with_weighter((memory_bytes >> 11) as usize, memory_bytes, BySize);
         let (queued, lenders, left, deleting) = Default::default();
-        Ok(Self {
-            gauge: Gauge::new(Instant::now()),
-            folder,
-            files,
-            archives,
-            decoded,
-            queued,
-            lenders,
-            left,
-            deleting,
-        })
+        Ok(Self { folder, files, archives, decoded, queued, lenders, left, deleting })
     }
 
     pub fn source(self: &Arc<Self>, ring: RingId) -> Arc<dyn NodeSource> {
@@ -179,10 +166,7 @@ impl Nodes {
         let queued = self.queued.lock().get(&(ring, *hash)).cloned();
         let node = Arc::new(match queued {
             Some(bytes) => Node::decode(bytes).ok().filter(|node| node.hash() == *hash)?,
-            None => {
-                let began = Instant::now();
-                self.archive(ring).read(hash).inspect(|_| self.gauge.note_read(began, Instant::now()))?
-            }
+            None => self.archive(ring).read(hash)?,
         });
         self.decoded.insert((ring, *hash), Arc::clone(&node));
         Some(node)
