@@ -78,7 +78,7 @@ the farthest site's share was left. Our time limit cut off its last few seconds.
 
 ## Reading ahead: built, and not kept
 
-"Read a cold map ahead of the parts, on other threads" (9a92129, on the branch `read-ahead`) looks up each arriving request's file on 16 threads, in the
+"Read a cold map ahead of the parts, on other threads" (aff35dd) looks up each arriving request's file on 16 threads, in the
 ring's last checkpoint, which has every node that is only on disk. Nobody waits for them. They start only when over 200 reads of nodes in a second have been slow.
 
 We tried 200,000 files with 8 MiB of cached nodes, at half of `many-files.toml`'s load, and emptied the page cache of the map five times a second.
