@@ -578,3 +578,9 @@ unlocks before it closes. The test is unchanged.
 **Symptom.** Seed 29458, the one failure in 125,000: a member had not voted 20 s after the storm. The ring saved without it.
 **Cause.** It had twice entered a view alone, and since a liar can claim that at will, the others would fetch it only once in 55 s.
 **Fix.** Its first turn is free. A third within the minute still waits. **Test.** Only the seed.
+
+## Still open: an S3 upload took over 39 s to complete
+
+- **Symptom.** In the last storm (d0c27d9), five tries to complete one upload were each cut off by a killed gateway. It was saved once, and its user never heard so.
+- **Cause.** Not known: see [the-independent-check.md](the-independent-check.md#the-last-check).
+- **Test.** `updates_get_answers`, in `audit/machines.py storm`. It was seen once, on separate machines.

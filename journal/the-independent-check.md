@@ -3,7 +3,8 @@
 Someone who wrote none of Keel listed its promises, recorded what users sent and got back under faults, and judged
 the records with a checker of their own: [audit/](../audit/README.md). No run lost a saved version or forked a file.
 Reads went backward through the S3 gateway, which is mended. Several runs left updates without an answer, most of them on
-a starved machine. Two bugs in uploads came of that, and some weak spots that are still open.
+a starved machine. Two bugs in uploads came of that, and some weak spots that are still open. [The last check](#the-last-check)
+had two failures, neither of them a wrong answer.
 
 ## The promises
 
@@ -186,7 +187,7 @@ reads failed. The lab's echo, which does no work, shows how starved they were.
 | `corrupt_disk-f1` | 22 | 1.3 s | Three honest members took 27 s to replace a leader that was gone: the open fault of strained rings. |
 | `wipe_disk-f2` | 1,423 | 2.3 s | The eight primaries got 0.8 cores between them, and never carried the load. |
 
-The first build passed all 33 at a load average as high, so it is not shown that the machine alone is to blame. They are owed a run on a quiet one.
+The first build passed all 33 at a load average as high, so it is not shown that the machine alone is to blame. They passed in the last check, after a fix.
 
 ## The tests that changed with the watch on the leader
 
@@ -230,3 +231,27 @@ These changes to tests since 8e28821 were read, and their old forms were not run
 | The simulated disk orders checkpoints by epoch, then height. | As strict. It follows the real store, which has a new test of a recovery that goes back. |
 | The log's crash test also carries chunks, in up to 180 steps, not 120. | Stricter. It closes a gap: chunks had met torn writes only in the simulator. |
 | `a_link_is_shown_a_new_head…`, and the rest | One more case, or new tests. `seats.rs` became a folder and lost no line but imports. No seed, bar or length of a storm or trial changed, and no planted bug was removed. |
+| `a_member_that_keeps_stalling…` pauses for 270 ms, not 140. | **A harder fault, and a longer limit:** 9.4 s, from 8.5. The old pauses were under the 200 ms that now count as a stall. |
+| The planted bug for guaranteed requests is caught by a test of one member, not by a trial. | As for `watch-no-probation`. |
+
+| run, once each | code | result |
+|---|---|---|
+| `audit/run.py all`, load average 58 to 120 | 2ce2ae8 | 33 of 33 passed. |
+| `audit/run.py all`, load average 31 to 485 | d0c27d9 | 33 of 33 passed. |
+| the simulator, seeds 0 to 124,999 | d0c27d9 | **One failed:** in seed 29458 an honest member did not vote again within 20 s. |
+| the storm, on 12 separate machines | d0c27d9 | **Failed:** one update had no answer. Nothing was lost, forked, forged or read backward, in 88,229 saves. |
+
+**`pause-f2` passed on d0c27d9, but oddly.** A save took 16.5 s, where the longest had been 2.2, and the lab counted no change of leader, where it had counted six. That was
+in the minute when the load average leapt to 485, but the lab's echo was on time. The cause is not known, and a regression is not ruled out.
+
+**Seed 29458** has no liar. A member entered a view that the others never did, for the second time in 12 s. The others fetch such a stray once,
+and then not for 55 s, lest a liar pose as one (`ring/src/seat/strays.rs`). So the ring saved, but with no fault to spare. That is read from the trace and the code.
+
+**In the storm** all servers lost power three times, one or two sites five times, and the sites were parted three times. The machine with all of
+hamburg's servers was destroyed, about 3 s later than planned. `recover` was ordered 15 s after that and took 10 s, and `replace` took 50 s, across the last
+power cut. Every order succeeded. The lab's checker passed, and all 95,327 of the lab's updates were answered. Its slowest save took 14.2 s.
+
+The unanswered update was the completion of an S3 upload in two parts, from 53 to 92 s, amid power cuts and partitions. The gateway is killed every
+5 to 15 s, and boto3 gave up after five tries, through five of its lives. The object was saved once, at about 84 s, with the right bytes. But the same gateway
+answered that user's other writes to the ring in a second or two, partitions aside, and the other 40 completions took 15 s at most, and 1.9 s at the median.
+A completion is many steps in a row, and a retry begins them again. Whether that is the cause is not known. The checker is unchanged, and the storm was not run again.
