@@ -582,5 +582,6 @@ unlocks before it closes. The test is unchanged.
 ## Still open: an S3 upload took over 39 s to complete
 
 - **Symptom.** In the last storm (d0c27d9), five tries to complete one upload were each cut off by a killed gateway. It was saved once, and its user never heard so.
-- **Cause.** Not known: see [the-independent-check.md](the-independent-check.md#the-last-check).
+- **Likely cause** (read, not measured). Even a first completion searches the object's last hour of versions, in `written` and again in `commit`
+  (`s3/src/bucket/commit.rs`), and each try begins anew. The object had over 200.
 - **Test.** `updates_get_answers`, in `audit/machines.py storm`. It was seen once, on separate machines.

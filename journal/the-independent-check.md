@@ -246,6 +246,7 @@ in the minute when the load average leapt to 485, but the lab's echo was on time
 
 **Seed 29458** has no liar. A member entered a view that the others never did, for the second time in 12 s. The others fetch such a stray once,
 and then not for 55 s, lest a liar pose as one (`ring/src/seat/strays.rs`). So the ring saved, but with no fault to spare. That is read from the trace and the code.
+It was mended afterwards (ba618bd), so these runs do not cover that change.
 
 **In the storm** all servers lost power three times, one or two sites five times, and the sites were parted three times. The machine with all of
 hamburg's servers was destroyed, about 3 s later than planned. `recover` was ordered 15 s after that and took 10 s, and `replace` took 50 s, across the last
@@ -254,4 +255,5 @@ power cut. Every order succeeded. The lab's checker passed, and all 95,327 of th
 The unanswered update was the completion of an S3 upload in two parts, from 53 to 92 s, amid power cuts and partitions. The gateway is killed every
 5 to 15 s, and boto3 gave up after five tries, through five of its lives. The object was saved once, at about 84 s, with the right bytes. But the same gateway
 answered that user's other writes to the ring in a second or two, partitions aside, and the other 40 completions took 15 s at most, and 1.9 s at the median.
-A completion is many steps in a row, and a retry begins them again. Whether that is the cause is not known. The checker is unchanged, and the storm was not run again.
+The likely cause, from the code alone: every completion counts as a retry, and so searches the object's last hour of versions, twice. This one had 216 to 300.
+The checker is unchanged, and the storm was not run again.
