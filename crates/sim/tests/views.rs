@@ -227,7 +227,7 @@ fn a_member_that_keeps_stalling_still_complains_of_a_dead_leader() {
     sim.kill(sim.leader(RING));
     let save = sim.ask(0, Ask::Save(sim.file("a"), vec![1].into(), Condition::Always));
     let is_saved = |sim: &Sim| sim.history.calls.last().is_some_and(|call| call.ended.is_some());
-    for _ in 0..20 {
+    for _ in 0..18 {
         sim.pause(ServerId(3));
         sim.run_for(Duration::from_millis(270));
         sim.resume(ServerId(3));

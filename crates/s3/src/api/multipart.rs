@@ -80,12 +80,10 @@ pub async fn complete_multipart_upload(
     let (key, conditions) = (bucket.key(&input.key)?, Conditions::of(&headers, "")?);
     let named = input.multipart_upload.take().and_then(|upload| upload.parts).unwrap_or_default();
     let etag = etag_of(&named)?;
-    let attempt = Attempt::named(&format!("{} {etag}", input.upload_id));
-
-    let (upload, earlier) = tokio::try_join!(
-        bucket.find_upload(&input.key, &input.upload_id, Recency::Fresh),
-        bucket.written(&key, attempt)
-    )?;
+    let upload = bucket.find_upload(&input.key, &input.upload_id, Recency::Fresh).await?;
+    let attempt =
+        Attempt::named(&format!("{} {etag}", input.upload_id), upload.as_ref().map(|it| it.started));
+    let earlier = bucket.written(&key, attempt).await?;
     let (written, labels) = match (earlier, &upload) {
         (Some((written, version)), _) => (written, Labels(version.metadata)),
         (None, None) => fail!(NoSuchUpload, "there is no such upload; it may have been aborted"),

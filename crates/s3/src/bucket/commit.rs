@@ -12,7 +12,7 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use http::HeaderMap;
 use keel_client::{Certified, Error, Pick, Prepared, Recency, Staged};
-use keel_proof::limits::REQUEST_LIFETIME;
+use keel_proof::limits::{CLOCK_TOLERANCE, REQUEST_LIFETIME};
 use keel_proof::{Condition, Hash, Key, Op, Outcome, Time, Version, VersionNumber};
 use s3s::s3_error;
 
@@ -50,6 +50,8 @@ pub struct Attempt {
     is_first: bool,
     /// When it was signed, by the SDK's clock.
     sent: Option<Time>,
+    /// What the call acts on did not exist before then, by a ring's clock.
+    since: Option<Time>,
 }
 
 pub struct Written {
@@ -75,12 +77,13 @@ impl Attempt {
             token: text("amz-sdk-invocation-id").map(|id| Hash::of("keel/s3/call/1", &(id, what))),
             is_first,
             sent: text("x-amz-date").and_then(parse_date),
+            since: None,
         }
     }
 
     /// For a call that has an id of its own.
-    pub fn named(name: &str) -> Self {
-        Self { token: Some(Hash::of("keel/s3/named/1", name)), is_first: false, sent: None }
+    pub fn named(name: &str, since: Option<Time>) -> Self {
+        Self { token: Some(Hash::of("keel/s3/named/1", name)), is_first: false, sent: None, since }
     }
 
     /// Whether it may be one, and can be known for one.
@@ -91,7 +94,10 @@ impl Attempt {
     /// No other attempt of this call made a version before then.
     fn horizon(self) -> Time {
         let now = keel_net::now();
-        self.sent.filter(|_| self.is_first).map_or(now - RETRIES_END, |sent| sent.min(now) - CLOCK_ERROR)
+        let sent =
+            self.sent.filter(|_| self.is_first).map_or(now - RETRIES_END, |sent| sent.min(now) - CLOCK_ERROR);
+        // After a split, the two times may be of two rings, each with its own leader's clock.
+        self.since.map_or(sent, |since| sent.max(since - CLOCK_TOLERANCE * 4))
     }
 }
 
