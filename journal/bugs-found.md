@@ -579,9 +579,10 @@ unlocks before it closes. The test is unchanged.
 **Cause.** It had twice entered a view alone, and since a liar can claim that at will, the others would fetch it only once in 55 s.
 **Fix.** Its first turn is free. A third within the minute still waits. **Test.** Only the seed.
 
-## Still open: an S3 upload took over 39 s to complete
+## An S3 upload took over 39 s to complete
 
 - **Symptom.** In the last storm (d0c27d9), five tries to complete one upload were each cut off by a killed gateway. It was saved once, and its user never heard so.
 - **Likely cause** (read, not measured). Even a first completion searches the object's last hour of versions, in `written` and again in `commit`
   (`s3/src/bucket/commit.rs`), and each try begins anew. The object had over 200.
+- **Change** (6b23fe8). It searches only back to the start of the upload. That is less work, but is not shown to be the cure.
 - **Test.** `updates_get_answers`, in `audit/machines.py storm`. It was seen once, on separate machines.

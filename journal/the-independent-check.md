@@ -256,4 +256,17 @@ The unanswered update was the completion of an S3 upload in two parts, from 53 t
 5 to 15 s, and boto3 gave up after five tries, through five of its lives. The object was saved once, at about 84 s, with the right bytes. But the same gateway
 answered that user's other writes to the ring in a second or two, partitions aside, and the other 40 completions took 15 s at most, and 1.9 s at the median.
 The likely cause, from the code alone: every completion counts as a retry, and so searches the object's last hour of versions, twice. This one had 216 to 300.
-The checker is unchanged, and the storm was not run again.
+The checker is unchanged.
+
+### After the last two fixes
+
+These were run by the author of the fixes, with the checkers and storms as they stood.
+
+| run | commit | result |
+|---|---|---|
+| the simulator, seeds 0 to 125,005 | ba618bd | None failed. Only the gateway changed after it. |
+| the storm, in namespaces on one machine | 6b23fe8 | Both checkers passed: 18,938 saves, and the longest took 23.3 s. It has not been run again on separate machines. |
+| `pause-f2`, three times at once | 5343d85 or close to it | The longest saves took 2.7 to 3.0 s. The 16.5 s did not recur, and is still unexplained. |
+
+The planted bugs were all tried at 2ce2ae8, and 128 of 130 were caught. The two that survived got stronger tests, and all 25 of the watch's were then
+caught at c60ced0. `a_member_that_keeps_stalling…` has its first limit again, 8.5 s, with the harder fault. Each fuzz target ran ten minutes more, with no panic.
