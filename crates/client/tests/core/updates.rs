@@ -175,14 +175,19 @@ fn one_late_save_sends_the_next_ones_to_all_for_a_while() {
     assert_eq!(stage.first_sends(&ring), submits(&[0]));
 }
 
+/// A late save makes the leader suspect, and ten more use up the ration.
+fn save_beyond_the_ration(ring: &Ring, stage: &mut Stage) -> Prepared {
+    stage.save(ring);
+    stage.wait();
+    (0..10).for_each(|_| drop(stage.save(ring)));
+    stage.save(ring)
+}
+
 #[test]
 fn beyond_a_ration_a_suspects_saves_go_to_one_witness_and_then_to_all_if_late() {
     let ring = Ring::new();
     let mut stage = Stage::new(&ring, HOME, owner());
-    stage.save(&ring);
-    stage.wait();
-    (0..10).for_each(|_| drop(stage.save(&ring)));
-    let prepared = stage.save(&ring);
+    let prepared = save_beyond_the_ration(&ring, &mut stage);
     assert_eq!(stage.told(&prepared), submits(&[0, 10]));
     stage.wait();
     assert_eq!(stage.told(&prepared), submits(&MEMBERS));
@@ -192,10 +197,7 @@ fn beyond_a_ration_a_suspects_saves_go_to_one_witness_and_then_to_all_if_late() 
 fn a_witness_that_did_not_help_is_not_asked_again() {
     let ring = Ring::new();
     let mut stage = Stage::new(&ring, HOME, owner());
-    stage.save(&ring);
-    stage.wait();
-    (0..10).for_each(|_| drop(stage.save(&ring)));
-    let prepared = stage.save(&ring);
+    let prepared = save_beyond_the_ration(&ring, &mut stage);
     (0..4).for_each(|_| stage.start_another(Operation::Update(prepared.clone())));
     assert_eq!(stage.told(&prepared), submits(&[0, 10].repeat(5)));
     stage.wait();
