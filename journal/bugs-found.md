@@ -295,6 +295,14 @@ The storms had missed all of them, since no planned attack sends just these mess
 - **Fix.** `Shred` closes the segment, and removes every file that held an earlier record once it is forgotten.
 - **Test.** `no_disk_keeps_a_key_of_the_catalogs_last_epoch` in `crates/sim/tests/keys.rs` searches the files' bytes.
 
+## One liar could make every honest member erase its voting key
+
+- **Symptom.** Found by an attack in the simulator. Every ring stopped, and `recover` found no member to go on from.
+- **Cause.** A member took any vote of its own that a seat did not remember as proof of a rolled-back disk. An offshoot's early
+  epochs are its parent's, and a new seat remembers nothing, so any vote from the parent would do.
+- **Fix.** The vote must be from an epoch of the seat's own ring.
+- **Test.** Both in `crates/sim/tests/seats/lost_votes.rs`.
+
 ## Retired administrators could take over any ring
 
 - **Symptom.** Found by reading. With no server's help, their recovery was taken by the catalog, and so by every client.

@@ -2,8 +2,8 @@
 //!
 //! - R1. It replays its log, and then asks the others where the ring stands. It neither votes nor answers
 //!   until all have replied, or 2f after a short grace, and it has caught up with what they showed.
-//! - R2. If they show a signature of its own beyond what its log held, the disk was rolled back. It then
-//!   gives up its voting key, as it does when it starts with no log.
+//! - R2. If they show a signature that it made in this ring, beyond what its log held, the disk was rolled back. It
+//!   then gives up its voting key, as it does when it starts with no log.
 //! - R3. A member whose key is not the ring's does not vote. It asks for a new epoch with its new key.
 
 use std::collections::BTreeSet;
@@ -243,8 +243,7 @@ impl Seat {
         let changes = standing.your_view_change.iter();
         let changes = changes.map(|it| (epoch, Claim::ViewChange { view: it.view, lock: it.lock }, &it.seal));
         let quorums = standing.certificate.iter().map(|certificate| &certificate.0).chain(&standing.lock);
-        // An offshoot begins with a certificate of its parent, whose own seat knows what we signed there.
-        let in_quorums = quorums.filter(|quorum| quorum.head.ring == self.ring()).filter_map(|quorum| {
+        let in_quorums = quorums.filter_map(|quorum| {
             let (_, seal) = quorum.votes.iter().find(|(server, _)| *server == self.me)?;
             Some((quorum.head.epoch, Claim::Vote(quorum.phase, quorum.ballot()), seal))
         });
@@ -257,8 +256,11 @@ impl Seat {
         }
     }
 
+    /// Whether our key signed this claim in this ring.
     fn is_ours(&self, step: &Step, epoch: Epoch, claim: Claim, seal: &Seal) -> bool {
-        self.lineage.committee_at(epoch).is_some_and(|committee| {
+        // ⚠ An offshoot's early epochs are its parent's. Votes in those epochs are in the parent's log, not this one.
+        let committee = self.lineage.committee_at(epoch).filter(|committee| committee.ring == self.ring());
+        committee.is_some_and(|committee| {
             step.context.verifier.seal(&self.key(step), &committee.statement(claim), seal).is_ok()
         })
     }

@@ -1,6 +1,7 @@
 //! Changing a ring's members: handovers under load, recoveries, and what clients and secondaries make of them.
 
 mod absences;
+mod lost_votes;
 mod moves;
 mod recoveries;
 

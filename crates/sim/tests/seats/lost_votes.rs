@@ -1,0 +1,177 @@
+//! A member gives up its voting key only when it is shown a vote that the same ring's log has lost.
+//!
+//! An offshoot's early epochs are its parent's, and a seat that was just opened remembers no vote. These attacks show
+//! such a seat a vote from the parent, which any certificate gives away.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::rc::Rc;
+use std::sync::Arc;
+
+use keel_client::core::Recency;
+use keel_proof::{Certificate, Charter, Command, Condition, Epoch, Hash, Head, Key, Mandate, Order, Outcome};
+use keel_proof::{Phase, Quorum, RingId, Seal, ServerId, SiteId, Succession, View};
+use keel_sim::{Ask, Detail, Node, Shape, Sim, Told, key};
+use keel_wire::admin::Instruction;
+use keel_wire::ring::{Standing, ToMember, ToRing, Vote};
+use keel_wire::{Message, Tag};
+
+use crate::{JOB, RING, secs};
+
+fn save_in(sim: &mut Sim, project: usize, path: &str) -> Option<Outcome> {
+    let file = Key::new(sim.projects[project], path);
+    sim.call(0, Ask::Save(file, vec![1; 100].into(), Condition::Always)).outcome()
+}
+
+fn vote_of(quorum: &Quorum, server: ServerId) -> Option<Vote> {
+    let (_, seal) = quorum.votes.iter().find(|(by, _)| *by == server)?;
+    Some(Vote { phase: quorum.phase, ballot: quorum.ballot(), seal: seal.clone() })
+}
+
+/// "Here is a vote of yours", addressed to the offshoot, in the parent's epoch.
+fn show_parents_vote(offshoot: RingId, successions: Vec<Succession>, vote: Vote) -> Message {
+    let standing = Standing {
+        nonce: Hash::default(),
+        successions,
+        certificate: None,
+        lock: None,
+        your_votes: vec![vote],
+        your_view_change: None,
+    };
+    let message = ToMember::Standing(Box::new(standing));
+    Message::Ring(ToRing::Member { ring: offshoot, epoch: Epoch(0), message })
+}
+
+/// Two minutes on, no server has given up a key, and both rings save.
+#[track_caller]
+fn assert_unharmed(sim: &mut Sim) {
+    sim.run_for(secs(120));
+    assert_eq!(sim.rare.get("found its disk rolled back"), None);
+    assert_eq!(sim.rare.get("asked for a new voting key"), None);
+    assert!(save_in(sim, 0, "z").is_some() && save_in(sim, 1, "unrelated").is_some());
+}
+
+#[derive(Default)]
+struct Seen {
+    handover: Option<(View, Head)>,
+    commits: BTreeMap<ServerId, Seal>,
+    /// Any vote of each member, as the liar has received it.
+    votes: BTreeMap<ServerId, Vote>,
+}
+
+fn one_liar_at_a_split(faults: usize, seed: u64) {
+    let mut sim = Sim::new(seed, Shape { projects: 2, ..Shape::tolerating(faults) }, Detail::Nothing);
+    assert!(save_in(&mut sim, 0, "a").is_some() && save_in(&mut sim, 1, "unrelated").is_some());
+    let (liar, committee, at) = (sim.leader(RING), sim.committee(RING).clone(), sim.file("m"));
+    let honest = Vec::from_iter(sim.members(RING).into_iter().filter(|it| *it != liar));
+    let (seen, starved) = (Rc::new(RefCell::new(Seen::default())), honest[2 * faults..].to_vec());
+
+    // Only the liar's own messages are touched. It shows the handover to just 2f others and keeps its commit
+    // vote, so it is the first to have the certificate.
+    let log = Rc::clone(&seen);
+    sim.lose(move |from, to, message| {
+        let Message::Ring(ToRing::Member { ring: RING, message, .. }) = message else { return false };
+        let (Node::Server(from), Node::Server(to), seen) = (from, to, &mut *log.borrow_mut()) else {
+            return false;
+        };
+        match message {
+            ToMember::Propose { view, parcel } if parcel.block.head.handover.is_some() => {
+                seen.handover = Some((*view, parcel.block.head.clone()));
+                starved.contains(&to)
+            }
+            ToMember::Vote(vote) if from == liar || to == liar => {
+                seen.votes.entry(from).or_insert(vote.clone());
+                let ends = seen.handover.as_ref().is_some_and(|(_, head)| head.hash() == vote.ballot.head);
+                if ends && vote.phase == Phase::Commit {
+                    seen.commits.insert(from, vote.seal.clone());
+                }
+                from == liar && ends && vote.phase == Phase::Commit
+            }
+            _ => from == liar && seen.handover.is_some(),
+        }
+    });
+    sim.run_for(secs(2));
+    let place = at.clone();
+    let _job = sim.operate(async move |operator| {
+        let split = operator.plan_split(&operator.survey().await, RING, Some(place))?;
+        operator.split(&vec![key("administrator", 0)], &[split]).await?.remove(0)
+    });
+    // Until those commit votes have really reached the liar.
+    let height = |seen: &Seen| seen.handover.as_ref().map(|(_, head)| head.height);
+    assert!(sim.run_until(JOB, |sim| height(&seen.borrow()) == Some(sim.final_position(liar, RING).height)));
+
+    let Seen { handover, commits, votes } = seen.take();
+    seen.borrow_mut().handover = handover.clone();
+    let (view, head) = handover.unwrap();
+    let quorum = Quorum { phase: Phase::Commit, view, head, votes: commits.into_iter().collect() };
+    let successors = committee.halves(&at, view).unwrap().to_vec();
+    let offshoot = successors[1].ring;
+    let split = Succession::Handover { certificate: Certificate(Arc::new(quorum)), successors };
+    for victim in honest {
+        sim.forge(
+            liar,
+            Node::Server(victim),
+            show_parents_vote(offshoot, vec![split.clone()], votes[&victim].clone()),
+        );
+    }
+    sim.run_for(secs(1));
+    sim.reconnect();
+    assert_unharmed(&mut sim);
+}
+
+#[test]
+fn one_lying_member_cannot_make_the_others_erase_their_keys_at_a_split() {
+    for faults in [1, 2] {
+        (1..=5).for_each(|seed| one_liar_at_a_split(faults, seed));
+    }
+}
+
+/// No primary is faulty here, and there is no race: a ring was moved, and later split.
+#[test]
+fn a_secondary_cannot_make_a_rings_past_members_erase_their_keys() {
+    let shape = Shape { projects: 2, spares: (0..4).map(SiteId).collect(), ..Shape::tolerating(1) };
+    let mut sim = Sim::new(1, shape, Detail::Nothing);
+    let founders = sim.members(RING);
+    // Any reader has these.
+    let mut votes = BTreeMap::new();
+    for user in (0..4).cycle().take(12) {
+        save_in(&mut sim, 0, "a");
+        let read = sim.call(user, Ask::read(sim.file("a"), Recency::Fresh));
+        let Some(Told::Found(found, _)) = read.told() else { panic!("{read:?}") };
+        votes.extend(founders.iter().filter_map(|it| Some((*it, vote_of(&found.certificate, *it)?))));
+    }
+
+    let (leavers, at) = (founders.clone(), sim.file("m"));
+    let job = sim.operate(async move |operator| {
+        let administrator = vec![key("administrator", 0)];
+        for leaver in leavers {
+            let mut moves = operator.plan_replacement(&operator.survey().await, &[leaver]).unwrap();
+            moves.retain(|it| it.seating.ring == RING);
+            let spare = moves[0].seating.joiners().count();
+            assert_eq!(spare, 1);
+            operator.carry_out(&administrator, &moves, |_| {}).await.unwrap();
+        }
+        let split = operator.plan_split(&operator.survey().await, RING, Some(at)).unwrap();
+        let offshoot = operator.split(&administrator, &[split]).await.unwrap().remove(0).unwrap().upper;
+        // Public too: any server gives a lineage to anyone.
+        (offshoot, operator.survey().await.rings[&offshoot].lineage.since(Epoch(0)).to_vec())
+    });
+    let (offshoot, successions) = sim.finish(&job, JOB * 5).unwrap();
+    assert_unharmed(&mut sim);
+
+    // An order that nobody has signed, in the hope that it opens a seat in the offshoot.
+    let cluster = sim.directory.cluster;
+    let order = Order::new(cluster, Command::Fence { ring: offshoot, epoch: Epoch(0) });
+    let charter = Charter { administrators: sim.directory.administrators.clone(), layout: Hash::default() };
+    let mandate = Mandate { charter, rotations: Vec::new(), order };
+    let instruction = Instruction { ring: offshoot, mandate, successions, prepared: None };
+    for victim in &founders {
+        sim.pester(1, *victim, Message::Ring(ToRing::Obey(Tag(u64::MAX / 8), Box::new(instruction.clone()))));
+    }
+    sim.run_for(secs(1));
+    let secondary = ServerId(4);
+    for (victim, vote) in votes {
+        sim.forge(secondary, Node::Server(victim), show_parents_vote(offshoot, Vec::new(), vote));
+    }
+    assert_unharmed(&mut sim);
+}
