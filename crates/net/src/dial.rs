@@ -72,7 +72,6 @@ struct Task {
     address: String,
     connector: TlsConnector,
     hello: Frame,
-    lane: Lane,
     is_further: bool,
     is_bulk_within_site: bool,
     meter: Arc<Meter>,
@@ -93,7 +92,6 @@ impl Strand {
             shared: Arc::clone(&shared),
             address: to.address.clone(),
             connector: from.credentials.connector(to.identity),
-            lane: hello.lane,
             is_bulk_within_site: hello.lane == Lane::Bulk && hello.dialer.site == to.site,
             is_further: hello.strand > 0,
             hello: Frame::of(&hello).expect("a greeting is small"),
@@ -171,7 +169,6 @@ impl Task {
             socket::keep_queue_short(&stream)?;
         }
         let _counted = self.meter.count_connection();
-        socket::suit_to(self.lane, &stream);
         let mut stream = timeout(HANDSHAKE, self.connector.connect(tls::any_name(), stream)).await??;
         self.hello.write_to(&mut stream).await?;
         if !self.is_further {

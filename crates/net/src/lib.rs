@@ -34,6 +34,6 @@ pub use frame::Frame;
 pub use haul::BULK_THREAD;
 pub use hello::{Dialer, Refusal};
 pub use network::Network;
-pub use socket::listen;
+pub use socket::{congestion_control, listen};
 pub use strands::Dialled;
 pub use wan::Wan;

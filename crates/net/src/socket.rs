@@ -5,7 +5,6 @@ use std::net::{SocketAddr, ToSocketAddrs};
 use std::sync::LazyLock;
 use std::time::Duration;
 
-use keel_wire::Lane;
 use socket2::{Domain, SockRef, Socket, TcpKeepalive, Type};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 
@@ -34,6 +33,25 @@ static LARGE_BUFFERS_ALLOWED: LazyLock<bool> = LazyLock::new(|| {
     };
     granted().is_ok_and(|bytes| bytes >= BUFFER_BYTES)
 });
+
+/// Congestion controls, best first. Reno and CUBIC take every lost packet for congestion, so over an ocean one loss
+/// in a thousand packets holds a connection to a few Mbit/s. BBR paces by the bandwidth that it measures.
+const PREFERRED_CONGESTION_CONTROLS: [&str; 2] = ["bbr", "cubic"];
+
+/// The operator's choice, or else the best that the kernel lets this process use. `None` keeps the kernel's default.
+static CONGESTION_CONTROL: LazyLock<Option<String>> = LazyLock::new(|| {
+    let chosen = std::env::var("KEEL_TCP_CONGESTION").ok();
+    let mut wanted = chosen.into_iter().chain(PREFERRED_CONGESTION_CONTROLS.map(String::from));
+    wanted.find(|name| {
+        let probe = Socket::new(Domain::IPV4, Type::STREAM, None);
+        probe.and_then(|probe| use_congestion_control(&probe, name)).is_ok()
+    })
+});
+
+/// The TCP congestion control of this process's connections, unless it is left to the kernel.
+pub fn congestion_control() -> Option<&'static str> {
+    CONGESTION_CONTROL.as_deref()
+}
 
 pub(crate) type Stream = ReadAhead;
 
@@ -66,31 +84,21 @@ pub(crate) fn prepare(stream: TcpStream) -> io::Result<Stream> {
     Ok(ReadAhead::new(stream))
 }
 
-/// Votes and batches come in bursts, at a rate set by the users. BBR, the default of many kernels, all but
-/// stops such a connection for 200 ms every ten seconds to measure its round trip. Reno does not, and every
-/// Linux allows it. On a path that loses packets BBR is the better choice, so the operator can say otherwise.
-pub(crate) fn suit_to(lane: Lane, stream: &Stream) {
-    static CONGESTION: LazyLock<String> =
-        LazyLock::new(|| std::env::var("KEEL_TCP_CONGESTION").unwrap_or_else(|_| "reno".into()));
-    #[cfg(target_os = "linux")]
-    if lane != Lane::Bulk
-        && let Err(error) = SockRef::from(&stream.socket).set_tcp_congestion(CONGESTION.as_bytes())
-    {
-        tracing::debug!("cannot use {} congestion control: {error}", *CONGESTION);
-    }
-}
-
 /// For content on its way to another machine of the same site. Left alone, a link's strands put megabytes into
 /// the queue in front of that machine, and its votes wait behind them. A path this short needs no such window.
 pub(crate) fn keep_queue_short(stream: &Stream) -> io::Result<()> {
     SockRef::from(&stream.socket).set_send_buffer_size(NEARBY_BUFFER_BYTES)
 }
 
-/// Buffers are sized before the TCP handshake, which fixes the window's scale.
+/// Buffers are sized before the TCP handshake, which fixes the window's scale. An accepted connection inherits
+/// these options from its listener.
 fn open(address: SocketAddr) -> io::Result<TcpSocket> {
     let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
     if *LARGE_BUFFERS_ALLOWED {
         enlarge(&SockRef::from(&socket))?;
+    }
+    if let Some(name) = &*CONGESTION_CONTROL {
+        use_congestion_control(&SockRef::from(&socket), name)?;
     }
     Ok(socket)
 }
@@ -98,4 +106,32 @@ fn open(address: SocketAddr) -> io::Result<TcpSocket> {
 fn enlarge(socket: &Socket) -> io::Result<()> {
     socket.set_recv_buffer_size(BUFFER_BYTES)?;
     socket.set_send_buffer_size(BUFFER_BYTES)
+}
+
+#[cfg(target_os = "linux")]
+fn use_congestion_control(socket: &Socket, name: &str) -> io::Result<()> {
+    socket.set_tcp_congestion(name.as_bytes())
+}
+
+#[cfg(not(target_os = "linux"))]
+fn use_congestion_control(_: &Socket, _: &str) -> io::Result<()> {
+    Err(io::ErrorKind::Unsupported.into())
+}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn both_ends_use_the_best_congestion_control_that_the_kernel_allows() {
+        let probe = Socket::new(Domain::IPV4, Type::STREAM, None).unwrap();
+        _ = probe.set_tcp_congestion(b"bbr").or_else(|_| probe.set_tcp_congestion(b"cubic"));
+        let listener = listen("127.0.0.1:0").unwrap();
+        let dialled = connect(&listener.local_addr().unwrap().to_string()).await.unwrap();
+        let accepted = prepare(listener.accept().await.unwrap().0).unwrap();
+        for stream in [dialled, accepted] {
+            let in_use = SockRef::from(&stream.socket).tcp_congestion().unwrap();
+            assert_eq!(in_use, probe.tcp_congestion().unwrap());
+        }
+    }
 }

@@ -118,6 +118,12 @@ impl Server {
         }
         network.serve(listener, Arc::new(intake));
         tracing::info!(role = ?me.role, "{} is listening on {address}", me.name);
+        if keel_net::congestion_control() != Some("bbr") {
+            tracing::warn!(
+                "TCP BBR is not in use, so saves will be slow on paths that lose packets; \
+                 see \"Allow BBR\" in docs/operations.md"
+            );
+        }
         Ok(Self { world, fatal, runtime })
     }
 

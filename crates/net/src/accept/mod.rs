@@ -120,7 +120,6 @@ impl<I: Inbox> Acceptor<I> {
             Ok(hello) => hello,
             Err(refusal) => return Err(refuse(connection, refusal).await),
         };
-        socket::suit_to(hello.lane, connection.get_ref().0);
         let link = Link { number, key };
         if hello.strand == 0 {
             return self.admit(connection, link, hello).await;
