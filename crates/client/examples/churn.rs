@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures_util::{StreamExt, TryStreamExt, stream};
 use keel_client::{Error, Pick, Profile, Recency, User, WHOLE};
-use keel_proof::{Condition, Hash, Key, Settings};
+use keel_proof::{Condition, Hash, Key, Setting};
 
 const KEEP_SECONDS: u64 = 10;
 const AT_ONCE: usize = 1024;
@@ -24,9 +24,7 @@ async fn main() -> Result<(), Box<dyn std::error::Error>> {
     let [files, kib, rate, minutes] = numbers[..] else { return Err("give four numbers".into()) };
     let user = &Profile::open(Profile::usual_place()?)?.connect()?;
     let project = user.create_project(&format!("churn-{kib}"), user.client().site(), 1).await?.id;
-    user.configure(project, Settings { keep_seconds: Some(KEEP_SECONDS), ..Settings::default() })
-        .await?
-        .saved()?;
+    user.configure(project, vec![Setting::KeepSeconds(Some(KEEP_SECONDS))]).await?.saved()?;
     let key = |file: u64| Key::new(project, format!("file-{file}"));
 
     let fill = stream::iter(0..files).map(|file| save(user, key(file), content(file, 0, kib)));

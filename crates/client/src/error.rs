@@ -13,6 +13,11 @@ pub enum Error {
     /// Certified: the request's lifetime ended before the ring took it.
     #[error("the request expired and will never apply; it is safe to make a new one")]
     Expired,
+    /// Some of the rings of a split project have taken the change, and the rest still work as before it.
+    #[error(
+        "the change has reached only some of the project's rings; run the same command again to finish it: {0}"
+    )]
+    Unfinished(Box<Error>),
     /// Nothing was submitted.
     #[error("not saved: too few of the ring's members took the content: {0}")]
     NotStored(Account),
@@ -104,13 +109,19 @@ impl Error {
             Self::Conflict { .. }
             | Self::NameTaken(_)
             | Self::Refused(Refusal::Outdated | Refusal::NotEmpty) => Class::Conflict,
-            Self::Unknown { .. } | Self::Expired | Self::NotStored(_) | Self::Unavailable(_) => {
-                Class::Unavailable
-            }
+            Self::Unknown { .. }
+            | Self::Expired
+            | Self::Unfinished(_)
+            | Self::NotStored(_)
+            | Self::Unavailable(_) => Class::Unavailable,
             Self::Denied | Self::Refused(Refusal::Denied | Refusal::Quota) => Class::Denied,
             Self::Unverified(_) | Self::Rewound { .. } => Class::Unverified,
             Self::Io { .. } => Class::Local,
         }
+    }
+
+    pub(crate) fn unfinished(self) -> Self {
+        Self::Unfinished(Box::new(self))
     }
 
     pub(crate) fn no_project(name: &str) -> Self {

@@ -22,9 +22,19 @@ pub struct Settings {
     pub reserved: u64,
 }
 
+/// A new value for one of the [`Settings`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Setting {
+    KeepSeconds(Option<u64>),
+    KeepVersions(Option<u64>),
+    Quota(Option<u64>),
+}
+
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Ledger {
     pub settings: Settings,
+    /// How often the project's settings or rights have changed in this ring.
+    pub revision: u64,
     /// Live files, but for the hidden ones.
     pub files: u64,
     pub live_bytes: u64,
@@ -41,6 +51,14 @@ impl Default for Settings {
 }
 
 impl Settings {
+    pub fn with(self, change: Setting) -> Self {
+        match change {
+            Setting::KeepSeconds(keep_seconds) => Self { keep_seconds, ..self },
+            Setting::KeepVersions(keep_versions) => Self { keep_versions, ..self },
+            Setting::Quota(quota) => Self { quota, ..self },
+        }
+    }
+
     pub fn keep_for(&self) -> Option<Duration> {
         self.keep_seconds.map(Duration::from_secs)
     }

@@ -56,7 +56,7 @@ pub use ids::{
 };
 pub use keys::{PublicKey, SecretKey, Signature};
 pub use layout::Layout;
-pub use ledger::{Ledger, Settings};
+pub use ledger::{Ledger, Setting, Settings};
 pub use lineage::{Cut, Lineage, Succession};
 pub use mandate::{Charter, Mandate};
 pub use order::{Administrators, Command, Order, Seating, Sitter, Split};

@@ -14,7 +14,9 @@ use crate::limits::{INLINE_BYTES, METADATA_BYTES, PATH_BYTES};
 use crate::{
     ClusterId, Epoch, Hash, Invalid, Key, Metadata, Order, PublicKey, Receipt, RequestId, SecretKey,
 };
-use crate::{Mandate, RingId, Settings, Signature, Succession, Time, Verified, Verifier, VersionNumber};
+use crate::{
+    Mandate, RingId, Setting, Settings, Signature, Succession, Time, Verified, Verifier, VersionNumber,
+};
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Request {
@@ -38,7 +40,7 @@ pub enum Op {
     Delete {
         condition: Condition,
     },
-    /// An owner sets users' rights in the project. `None` takes a right away.
+    /// An owner sets users' rights, in the project's first ring. `None` takes a right away.
     Share {
         grants: Vec<(PublicKey, Option<Right>)>,
     },
@@ -72,8 +74,8 @@ pub enum Op {
         metadata: Metadata,
         again: bool,
     },
-    /// An owner sets what the project keeps, and its quota.
-    Configure(Settings),
+    /// An owner changes these settings and no others, in the project's first ring.
+    Configure(Vec<Setting>),
     /// An owner removes one old version of the file.
     Erase(VersionNumber),
     /// An owner ends a project that has no live files, and with it all old versions and rights.
@@ -84,6 +86,16 @@ pub enum Op {
     NextKeys(Vec<PublicKey>),
     /// Shows a ring every change of administrators, to end the epoch in which retired ones had a say. Anyone may.
     Appoint(Vec<Order>),
+    /// An owner copies the first ring's settings to a ring of a split project, if its ledger still has this revision.
+    CopySettings {
+        revision: u64,
+        settings: Settings,
+    },
+    /// As [`Op::CopySettings`], for some users' rights.
+    CopyRights {
+        revision: u64,
+        grants: Vec<(PublicKey, Option<Right>)>,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

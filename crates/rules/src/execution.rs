@@ -153,7 +153,9 @@ impl Execution {
                 return self.write(id, request, *condition, None, metadata.clone());
             }
             Op::Share { grants } => self.share(request, grants)?,
-            Op::Configure(settings) => self.configure(request, *settings)?,
+            Op::CopyRights { revision, grants } => self.copy_rights(request, *revision, grants)?,
+            Op::Configure(changes) => self.configure(request, changes)?,
+            Op::CopySettings { revision, settings } => self.copy_settings(request, *revision, *settings)?,
             Op::Erase(number) => return self.erase(request, *number),
             Op::Close => self.close(request)?,
             Op::Import(fact) => self.import(request, fact)?,

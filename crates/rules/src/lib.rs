@@ -17,6 +17,7 @@ mod join;
 mod rekey;
 mod renewal;
 mod retention;
+mod settings;
 mod sharing;
 mod split;
 mod sweep;

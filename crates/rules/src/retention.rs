@@ -8,9 +8,7 @@
 use keel_proof::limits::HIDDEN;
 use keel_proof::map::MissingNode;
 use keel_proof::state::Note;
-use keel_proof::{
-    Key, Ledger, Outcome, ProjectId, Refusal, Request, Right, Settings, Version, VersionNumber,
-};
+use keel_proof::{Key, Ledger, Outcome, ProjectId, Refusal, Request, Right, Version, VersionNumber};
 
 use crate::execution::{Execution, Step, require};
 
@@ -41,16 +39,6 @@ impl Execution {
             self.queue_sweep(key.project, &mut ledger, self.time + age, None)?;
         }
         self.ledgers.insert(key.project, ledger);
-        Ok(())
-    }
-
-    /// New limits apply to the versions that are there already, so a sweep starts at once.
-    pub(crate) fn configure(&mut self, request: &Request, settings: Settings) -> Step {
-        self.authorize(request, Right::Own)?;
-        let project = request.key.project;
-        let mut ledger = Ledger { settings, ..self.ledger(project)? };
-        self.queue_sweep(project, &mut ledger, self.time, None)?;
-        self.ledgers.insert(project, ledger);
         Ok(())
     }
 

@@ -18,10 +18,25 @@ impl Execution {
         Err(if exists { Refusal::Denied } else { Refusal::NoProject }.into())
     }
 
-    /// Where a user is named twice, the last grant counts.
     pub(crate) fn share(&mut self, request: &Request, grants: &[(PublicKey, Option<Right>)]) -> Step {
-        self.authorize(request, Right::Own)?;
-        self.set_grants(request.key.project, &grants.iter().copied().collect())
+        self.authorize_decision(request)?;
+        self.change_rights(request.key.project, grants)
+    }
+
+    pub(crate) fn copy_rights(
+        &mut self,
+        request: &Request,
+        revision: u64,
+        grants: &[(PublicKey, Option<Right>)],
+    ) -> Step {
+        self.authorize_copy(request, revision)?;
+        self.change_rights(request.key.project, grants)
+    }
+
+    /// Where a user is named twice, the last grant counts.
+    fn change_rights(&mut self, project: ProjectId, grants: &[(PublicKey, Option<Right>)]) -> Step {
+        self.set_grants(project, &grants.iter().copied().collect())?;
+        Ok(self.advance_revision(project)?)
     }
 
     /// Does nothing to a project that is here already, so an old fact cannot bring back its first owner.

@@ -9,7 +9,7 @@ use keel_adversary::Attack;
 use keel_client::Error;
 use keel_client::core::Recency;
 use keel_proof::content::{Content, split};
-use keel_proof::{Blob, Condition, Hash, Metadata, Op, Outcome, Receipt, RingId, ServerId, Settings, SiteId};
+use keel_proof::{Blob, Condition, Hash, Metadata, Op, Outcome, Receipt, RingId, ServerId, Setting, SiteId};
 use keel_sim::{Ask, CallId, Damage, Detail, Node, Shape, Sim, Told, key};
 use keel_wire::Message;
 use keel_wire::depot::{Step, ToDepot, Transfer};
@@ -221,7 +221,7 @@ fn an_expired_file_goes_with_its_receipts_while_an_unsaved_upload_stays() {
     let mut shape = Shape { secondaries: Vec::new(), ..Shape::tolerating(1) };
     shape.periods.lease = secs(48 * 3600);
     let mut sim = cluster(shape);
-    let no_history = Settings { keep_versions: Some(0), ..Settings::default() };
+    let no_history = vec![Setting::KeepVersions(Some(0))];
     let call = sim.ask(0, Ask::Administer(sim.file(""), Op::Configure(no_history)));
     saved(&mut sim, call);
     let [pushed, pulled, latest, unsaved] =

@@ -6,7 +6,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use keel_depot::Periods;
-use keel_proof::{Condition, Hash, Op, Outcome, RingId, ServerId, Settings};
+use keel_proof::{Condition, Hash, Op, Outcome, RingId, ServerId, Setting};
 use keel_sim::{Ask, Damage, Detail, Node, Shape, Sim};
 use keel_wire::Message;
 use keel_wire::admin::Doubt;
@@ -116,7 +116,7 @@ fn a_member_that_was_away_is_not_blamed_while_it_catches_up() {
 #[test]
 fn a_challenger_that_is_behind_blames_nobody_for_what_has_expired() {
     let mut sim = cluster(|periods| (periods.spread, periods.challenge) = (secs(1), secs(1)));
-    let no_history = Settings { keep_versions: Some(0), ..Settings::default() };
+    let no_history = vec![Setting::KeepVersions(Some(0))];
     sim.call(0, Ask::Administer(sim.file(""), Op::Configure(no_history)));
     save(&mut sim, "file", 0, 4096);
     sim.run_for(secs(3));

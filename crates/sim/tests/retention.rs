@@ -4,24 +4,23 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use keel_client::core::Recency;
-use keel_proof::{Blob, Condition, Found, Hash, Op, Outcome, Phase, ServerId, Settings, VersionNumber};
+use keel_proof::{Blob, Condition, Found, Hash, Op, Outcome, Phase, ServerId, Setting, VersionNumber};
 use keel_sim::{Ask, CallId, Detail, Dice, Node, Shape, Sim, Told};
 use keel_wire::Message;
 use keel_wire::ring::{ToMember, ToRing};
 use keel_wire::tree::{ToHolder, ToTree};
 
-const NO_HISTORY: Settings =
-    Settings { keep_seconds: None, keep_versions: Some(0), quota: None, reserved: 0 };
+const NO_HISTORY: Setting = Setting::KeepVersions(Some(0));
 
 fn secs(seconds: u64) -> Duration {
     Duration::from_secs(seconds)
 }
 
-fn cluster(seed: u64, census_tick: Duration, settings: Settings) -> Sim {
+fn cluster(seed: u64, census_tick: Duration, limit: Setting) -> Sim {
     let mut shape = Shape { secondaries: Vec::new(), ..Shape::tolerating(1) };
     shape.periods.tick = census_tick;
     let mut sim = Sim::new(seed, shape, Detail::Nothing);
-    let call = sim.ask(0, Ask::Administer(sim.file(""), Op::Configure(settings)));
+    let call = sim.ask(0, Ask::Administer(sim.file(""), Op::Configure(vec![limit])));
     saved(&mut sim, call);
     sim
 }
@@ -56,8 +55,7 @@ fn keeps_for(sim: &mut Sim, time: Duration, copies: usize, contents: &[&[u8]]) {
 
 #[test]
 fn an_old_version_expires_provably_and_its_chunk_goes_unless_another_version_shares_it() {
-    let mut sim =
-        cluster(1, Duration::from_millis(50), Settings { keep_seconds: Some(40), ..Settings::default() });
+    let mut sim = cluster(1, Duration::from_millis(50), Setting::KeepSeconds(Some(40)));
     for (path, bytes) in [("a", "alone"), ("a", "shared"), ("a", "latest"), ("b", "shared")] {
         save(&mut sim, path, bytes.as_bytes());
     }
@@ -158,8 +156,8 @@ fn what_a_slow_copy_has_fetched_is_spared_by_a_census_of_the_old_state() {
 /// A few contents go round a few files, while one member at a time is away.
 fn churn(seed: u64) -> u64 {
     let mut dice = Dice::new(seed);
-    let settings = dice.pick(&[NO_HISTORY, Settings { keep_seconds: Some(3), ..Settings::default() }]);
-    let mut sim = cluster(seed, Duration::from_millis(dice.pick(&[50, 3_000, 15_000])), settings);
+    let limit = dice.pick(&[NO_HISTORY, Setting::KeepSeconds(Some(3))]);
+    let mut sim = cluster(seed, Duration::from_millis(dice.pick(&[50, 3_000, 15_000])), limit);
     let pool: Vec<Blob> = (0..8).map(|_| dice.bytes(100).into()).collect();
     let mut latest = BTreeMap::new();
     for _ in 0..10 {

@@ -6,7 +6,7 @@ use keel_admin::{Error as JobError, Halves, Limits};
 use keel_adversary::Attack;
 use keel_client::core::Recency;
 use keel_proof::{Condition, Found, Key, Listed, Outcome, RingId, ServerId, SiteId, VersionNumber};
-use keel_proof::{Hash, Op, Settings};
+use keel_proof::{Hash, Op, Setting};
 use keel_sim::{Ask, CallId, Detail, Job, Node, Shape, Sim, Told, key};
 use keel_wire::Message;
 use keel_wire::ring::{ToMember, ToRing};
@@ -304,7 +304,7 @@ fn a_listing_of_the_undivided_ring_is_refused_once_the_upper_half_has_moved_on()
 
 /// Of a project that keeps no history and has split at "m". Gives the offshoot.
 fn split_with(sim: &mut Sim, files: &[(&str, &str)]) -> RingId {
-    let settings = Settings { keep_versions: Some(0), ..Settings::default() };
+    let settings = vec![Setting::KeepVersions(Some(0))];
     sim.call(0, Ask::Administer(sim.file(""), Op::Configure(settings)));
     files.iter().for_each(|(path, text)| write(sim, path, text));
     split(sim, RING, "m")

@@ -11,6 +11,7 @@ mod large_files;
 mod operations;
 mod projects;
 mod seats;
+mod settings;
 mod site_by_site;
 mod splits;
 mod writers;

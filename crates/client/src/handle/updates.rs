@@ -7,9 +7,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use bytes::Bytes;
-use keel_proof::{
-    Blob, Condition, Key, Metadata, Op, Order, Outcome, ProjectId, PublicKey, RequestKey, Right,
-};
+use keel_proof::{Blob, Condition, Key, Metadata, Op, Order, Outcome, ProjectId, RequestKey};
 
 use super::User;
 use super::reads::READ_PATIENCE;
@@ -30,15 +28,6 @@ impl User {
 
     pub async fn delete(&self, key: &Key, condition: Condition) -> Result<Certified<Outcome>, Error> {
         self.submit(&self.prepare(key.clone(), Op::Delete { condition })?).await
-    }
-
-    /// Sets users' rights in a project that this user owns. `None` takes a right away.
-    pub async fn share(
-        &self,
-        project: ProjectId,
-        grants: Vec<(PublicKey, Option<Right>)>,
-    ) -> Result<Certified<Outcome>, Error> {
-        self.submit_to_project(project, Op::Share { grants }).await
     }
 
     /// Carries the administrators' order to the catalog.

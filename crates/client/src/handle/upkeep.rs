@@ -1,9 +1,7 @@
 //! What an owner decides about a project: what it keeps, how much it may hold, and when it ends.
 
 use keel_proof::catalog::{self, Record};
-use keel_proof::{
-    Condition, Found, Key, Ledger, Op, Outcome, ProjectId, Query, Refusal, Settings, VersionNumber,
-};
+use keel_proof::{Condition, Found, Key, Ledger, Op, Outcome, ProjectId, Query, Refusal, VersionNumber};
 
 use super::{Pick, User};
 use crate::{Certified, Error, Recency};
@@ -25,40 +23,18 @@ impl User {
     ) -> Result<Vec<Certified<Ledger>>, Error> {
         let (mut next, mut parts) = (Some(Key::new(project, "")), Vec::new());
         while let Some(key) = next {
-            let (reading, evidence) = self.ask(&key, Query::Ledger(key.clone()), None, recency).await?;
-            let Found::Ledger(ledger) = reading.found else { unreachable!("a ledger was looked up") };
-            next = evidence.next_part(project);
-            parts.push(evidence.with(ledger));
+            let part = self.ledger_at(&key, recency).await?;
+            next = part.next_part(project);
+            parts.push(part);
         }
         Ok(parts)
     }
 
-    /// A quota is divided among the project's rings: each gets what it holds, and an equal part of the rest.
-    pub async fn configure(
-        &self,
-        project: ProjectId,
-        settings: Settings,
-    ) -> Result<Certified<Outcome>, Error> {
-        let Some(quota) = settings.quota else {
-            return self.submit_to_project(project, Op::Configure(settings)).await;
-        };
-        loop {
-            let parts = self.ledgers(project, Recency::Fresh).await?;
-            let held = Vec::from_iter(parts.iter().map(|part| part.bytes()));
-            for (part, allowance) in parts.iter().zip(divide(quota, &held)) {
-                let range = &part.certificate.head.range;
-                let key = range.start.clone().max(Key::new(project, ""));
-                let op = Op::Configure(Settings { reserved: quota - allowance, ..settings });
-                let outcome = self.submit(&self.prepare(key, op)?).await?;
-                let is_saved = matches!(outcome.value, Outcome::Saved(_));
-                if !is_saved || outcome.next_part(project).is_none() {
-                    return Ok(outcome);
-                } else if outcome.next_part(project) != part.next_part(project) {
-                    // It has split since it was read.
-                    break;
-                }
-            }
-        }
+    /// The ledger of the project's part in the ring that holds this key.
+    pub(super) async fn ledger_at(&self, key: &Key, recency: Recency) -> Result<Certified<Ledger>, Error> {
+        let (reading, evidence) = self.ask(key, Query::Ledger(key.clone()), None, recency).await?;
+        let Found::Ledger(ledger) = reading.found else { unreachable!("a ledger was looked up") };
+        Ok(evidence.with(ledger))
     }
 
     /// Removes one old version for good. The outcome is `Absent` if it was not kept.
@@ -86,25 +62,5 @@ impl User {
         }
         self.delete(&key, Condition::Version(number)).await?.saved()?;
         self.client.look_up_project(name, Recency::NEVER_BACKWARD).await.map(drop)
-    }
-}
-
-/// Parts that hold too much together are all cut down alike.
-fn divide(quota: u64, held: &[u64]) -> impl Iterator<Item = u64> {
-    let total: u128 = held.iter().copied().map(u128::from).sum();
-    held.iter().map(move |bytes| match u128::from(quota).checked_sub(total) {
-        Some(room) => bytes + room as u64 / held.len() as u64,
-        None => (u128::from(*bytes) * u128::from(quota) / total) as u64,
-    })
-}
-
-#[cfg(test)]
-mod tests {
-    #[test]
-    fn the_parts_of_a_quota_add_up_to_it_at_most() {
-        let divide = |quota, held| Vec::from_iter(super::divide(quota, held));
-        assert_eq!(divide(100, &[120]), [100]);
-        assert_eq!(divide(100, &[0, 9, 50]), [13, 22, 63]);
-        assert_eq!(divide(100, &[0, u64::MAX, u64::MAX]), [0, 50, 50]);
     }
 }

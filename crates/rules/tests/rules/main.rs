@@ -8,4 +8,5 @@ mod receipts;
 mod rekeys;
 mod retention;
 mod ring;
+mod settings;
 mod splits;

@@ -19,7 +19,12 @@ impl Ring {
     }
 
     fn configure(&mut self, settings: Settings) {
-        assert_eq!(self.run(OWNER, file(""), Op::Configure(settings)), DONE);
+        let changes = vec![
+            Setting::KeepSeconds(settings.keep_seconds),
+            Setting::KeepVersions(settings.keep_versions),
+            Setting::Quota(settings.quota),
+        ];
+        assert_eq!(self.run(OWNER, file(""), Op::Configure(changes)), DONE);
     }
 
     fn put(&mut self, path: &str, size: usize) -> Outcome {
@@ -124,7 +129,7 @@ fn only_an_owner_erases_or_configures_and_nobody_erases_the_latest() {
     ring.run(OWNER, file(""), Op::Share { grants: vec![(public(GUEST), Some(Right::Write))] });
     (0..3).for_each(|_| _ = ring.put("a", 1));
     let erase = |number| Op::Erase(VersionNumber(number));
-    for op in [erase(2), Op::Configure(FOR_EVER), Op::Close] {
+    for op in [erase(2), Op::Configure(Vec::new()), Op::Close] {
         assert_eq!(ring.run(GUEST, file("a"), op), DENIED);
     }
     assert_eq!(ring.run(OWNER, file("a"), erase(3)), Outcome::Refused(Refusal::Latest));

@@ -43,12 +43,12 @@ impl Ring {
         self.run(author, self.rules.committee.range.start.clone(), op)
     }
 
-    fn split(&mut self, at: Option<&str>) -> Outcome {
+    pub fn split(&mut self, at: Option<&str>) -> Outcome {
         self.ask_to_split(IDENTITY, self.split_order(at, &ADMINISTRATORS))
     }
 
     /// The upper half of the split that has just been made.
-    fn offshoot(&self) -> Self {
+    pub fn offshoot(&self) -> Self {
         let mut upper = Self::new(RingId(1));
         upper.rules.committee = Arc::new(self.tip.successors[1].clone());
         (upper.tip, upper.time) = (self.tip.clone(), self.time);
@@ -56,14 +56,14 @@ impl Ring {
         upper
     }
 
-    fn idle(&mut self, seconds: usize) {
+    pub fn idle(&mut self, seconds: usize) {
         for _ in 0..seconds {
             self.wait(Duration::from_secs(1));
             self.commit(self.draft());
         }
     }
 
-    fn counted(&self) -> Ledger {
+    pub fn counted(&self) -> Ledger {
         self.tip.state.change().ledger(project().id).unwrap()
     }
 }
@@ -113,7 +113,7 @@ fn each_half_sheds_the_other_a_little_at_a_time_and_counts_its_own() {
 #[test]
 fn the_halves_of_a_project_have_no_more_than_its_quota_between_them() {
     let mut lower = Ring::holding(numbered(3000));
-    let settings = Settings { quota: Some(30_021), ..Settings::default() };
+    let settings = vec![Setting::Quota(Some(30_021))];
     assert_eq!(lower.run(OWNER, file(""), Op::Configure(settings)), DONE);
     assert_eq!(lower.split(Some("1000")), DONE);
     let mut upper = lower.offshoot();

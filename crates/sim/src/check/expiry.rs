@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use keel_proof::{Found, Key, Op, Outcome, Settings, VersionNumber};
+use keel_proof::{Found, Key, Op, Outcome, Setting, VersionNumber};
 
 use super::{Verdict, require};
 use crate::history::{Ask, Call, History, Told};
@@ -23,17 +23,20 @@ pub fn nothing_goes_early(history: &History) -> Verdict {
 }
 
 pub fn may_have_expired(history: &History, key: &Key, number: VersionNumber, by: Duration) -> bool {
-    let limits = |call: &Call| match &call.ask {
+    let changes = |call: &Call| match &call.ask {
         _ if call.began.at > by || matches!(call.outcome(), Some(Outcome::Refused(_))) => None,
-        Ask::Administer(of, Op::Configure(settings)) if of.project == key.project => Some(*settings),
+        Ask::Administer(of, Op::Configure(changes)) if of.project == key.project => Some(changes.clone()),
         _ => None,
     };
-    history.calls.iter().filter_map(limits).any(|Settings { keep_seconds, keep_versions, .. }| {
+    history.calls.iter().filter_map(changes).flatten().any(|change| {
         let successors = successors(history, key, number, by);
         // The stamp of the replacement may be behind, and that of the sweep ahead.
         let age = successors.iter().min().map(|first| by - *first + STAMP_ERROR * 2);
-        keep_versions.is_some_and(|count| successors.len() as u64 > count)
-            || keep_seconds.zip(age).is_some_and(|(limit, age)| age.as_secs() >= limit)
+        match change {
+            Setting::KeepVersions(Some(count)) => successors.len() as u64 > count,
+            Setting::KeepSeconds(Some(limit)) => age.is_some_and(|age| age.as_secs() >= limit),
+            _ => false,
+        }
     })
 }
 

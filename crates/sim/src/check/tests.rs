@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use keel_client::core::Recency;
-use keel_proof::{Condition, Found, Op, Outcome, Settings, VersionNumber};
+use keel_proof::{Condition, Found, Op, Outcome, Setting, VersionNumber};
 
 use super::history;
 use crate::{Ask, CallId, Detail, Shape, Sim, Told};
@@ -136,8 +136,10 @@ fn a_version_said_to_be_gone_before_the_limits_allow() {
         (0, Some(60), None, early),
     ] {
         let mut story = Story::new();
-        let (key, settings) =
-            (story.sim.file("a"), Settings { keep_seconds, keep_versions, ..Settings::default() });
+        let (key, settings) = (
+            story.sim.file("a"),
+            vec![Setting::KeepSeconds(keep_seconds), Setting::KeepVersions(keep_versions)],
+        );
         call(&mut story.sim, user, Ask::Administer(key.clone(), Op::Configure(settings)));
         let version = Some(VersionNumber(1));
         let read = call(&mut story.sim, 0, Ask::Read { key, version, range: 0..0, recency: PLAIN });

@@ -11,7 +11,7 @@ use std::panic::{self, AssertUnwindSafe};
 use std::sync::Once;
 use std::time::Duration;
 
-use keel_proof::{Op, Settings, SiteId};
+use keel_proof::{Op, Setting, SiteId};
 
 use crate::check::{Verdict, Violation};
 use crate::{Ask, Detail, Dice, Shape, Sim};
@@ -80,7 +80,7 @@ fn limit_history(sim: &mut Sim, dice: &mut Dice) {
     if dice.percent(20) {
         let limits = [(None, Some(0)), (None, Some(3)), (Some(2), None), (Some(30), Some(20))];
         let (keep_seconds, keep_versions) = dice.pick(&limits);
-        let settings = Settings { keep_seconds, keep_versions, ..Settings::default() };
+        let settings = vec![Setting::KeepSeconds(keep_seconds), Setting::KeepVersions(keep_versions)];
         sim.call(0, Ask::Administer(sim.file(""), Op::Configure(settings)));
     }
 }

@@ -27,13 +27,16 @@ fn requests(pins: &mut Pins) {
         Op::Announce { ring: RING, successions: successions() },
         Op::Enrol(USER),
         Op::Mark { condition, metadata: metadata(), again: true },
-        Op::Configure(SETTINGS),
+        Op::Configure(vec![Setting::Quota(Some(1))]),
         Op::Erase(NUMBER),
         Op::Close,
         Op::Split(mandate()),
         Op::NextKeys(vec![USER]),
         Op::Appoint(vec![order()]),
+        Op::CopySettings { revision: 1, settings: SETTINGS },
+        Op::CopyRights { revision: 1, grants: vec![(USER, Some(Right::Own))] },
     ]);
+    pins.variants([Setting::KeepSeconds(Some(1)), Setting::KeepVersions(Some(1)), Setting::Quota(Some(1))]);
     pins.variants([Condition::Always, Condition::Absent, condition]);
     pins.variants([
         Query::Latest(key()),
@@ -64,6 +67,7 @@ fn state(pins: &mut Pins) {
     });
     pins.structure(Ledger {
         settings: SETTINGS,
+        revision: 8,
         files: 4,
         live_bytes: 5,
         old_versions: 6,

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use keel_client::{Certified, Error, Recency};
-use keel_proof::{Ledger, Refusal, Settings};
+use keel_proof::{Ledger, Refusal, Setting, Settings};
 use serde_json::json;
 
 use super::address::project_name;
@@ -58,15 +58,12 @@ pub async fn show(desk: &Desk, name: &str) -> Result<()> {
 
 pub async fn set(desk: &Desk, args: &Set) -> Result<()> {
     let project = desk.user.client().project(&args.name).await?.id;
-    let ledger = desk.user.ledger(project, Recency::Fresh).await?.value;
-    let or = |new: Option<Limit>, old| new.map_or(old, |Limit(limit)| limit);
-    let settings = Settings {
-        keep_seconds: or(args.keep_for, ledger.settings.keep_seconds),
-        keep_versions: or(args.keep_versions, ledger.settings.keep_versions),
-        quota: or(args.quota, ledger.settings.quota),
-        ..ledger.settings
-    };
-    desk.user.configure(project, settings).await?.saved()?;
+    let changes = [
+        args.keep_for.map(|Limit(seconds)| Setting::KeepSeconds(seconds)),
+        args.keep_versions.map(|Limit(count)| Setting::KeepVersions(count)),
+        args.quota.map(|Limit(bytes)| Setting::Quota(bytes)),
+    ];
+    desk.user.configure(project, changes.into_iter().flatten().collect()).await?.saved()?;
     desk.show([line(&args.name, &desk.user.ledgers(project, Recency::Fresh).await?)])
 }
 
@@ -105,7 +102,7 @@ fn line(name: &str, parts: &[Certified<Ledger>]) -> Line {
     };
     let or_none = |limit: Option<String>| limit.unwrap_or("unlimited".into());
     let time = |seconds| humantime::format_duration(Duration::from_secs(seconds)).to_string();
-    let rows = [
+    let mut rows = vec![
         ("files", format!("{files}, {}", show::size(live_bytes))),
         ("history", format!("{old_versions} old versions, {}", show::size(old_bytes))),
         ("kept for", or_none(keep_seconds.map(time))),
@@ -115,9 +112,16 @@ fn line(name: &str, parts: &[Certified<Ledger>]) -> Line {
         ),
         ("quota", or_none(quota.map(show::size)) + &divided),
     ];
+    let in_step =
+        parts.iter().all(|part| Settings { reserved: settings.reserved, ..part.settings } == settings);
+    if !in_step {
+        let advice = format!("some rings still have older settings; `keel project set {name}` updates them");
+        rows.push(("warning", advice));
+    }
     let json = json!({
         "name": name, "files": files, "live_bytes": live_bytes, "old_versions": old_versions, "old_bytes": old_bytes,
         "keep_seconds": keep_seconds, "keep_versions": keep_versions, "quota": quota, "room": room,
+        "in_step": in_step,
     });
     Line { text: show::table(&rows), json }
 }

@@ -1,0 +1,72 @@
+//! Changes of a project's settings and rights that run at the same time.
+
+use futures_util::future::join_all;
+use keel_client::{Pick, Recency};
+use keel_proof::{Key, Right, SecretKey, Setting, Settings};
+
+use crate::harness::Cluster;
+use crate::projects::Shell;
+
+#[test]
+fn commands_that_set_different_settings_at_once_all_take_effect() {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    for round in 1..=6 {
+        if round == 4 {
+            shell.run("admin split --at demo/m --yes");
+        }
+        let options = [
+            format!("--quota {round}GB"),
+            format!("--keep-versions {round}"),
+            format!("--keep-for {round}h"),
+        ];
+        std::thread::scope(|threads| {
+            for option in &options {
+                threads.spawn(|| shell.run(&format!("project set demo {}", *option)));
+            }
+        });
+        let shown = |field| shell.json("project show demo", field).remove(0);
+        let expected: [u64; 3] = [round * 1_000_000_000, round, round * 3600];
+        assert_eq!(["quota", "keep_versions", "keep_seconds"].map(shown), expected);
+        assert_eq!(shown("in_step"), true);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn changes_that_contradict_each_other_leave_every_ring_the_same() {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    shell.run("admin split --at demo/m --yes");
+    shell.run("admin split --at demo/t --yes");
+    let owner = cluster.profile().connect().unwrap();
+    let guest = owner.client().user(SecretKey::from_seed([7; 32]));
+    let project = owner.client().project("demo").await.unwrap().id;
+    for _ in 0..5 {
+        let limits = (0..3).map(|count| owner.configure(project, vec![Setting::KeepVersions(Some(count))]));
+        let rights = [Some(Right::Read), None].map(|right| owner.share(project, vec![(guest.key(), right)]));
+        let (limits, rights) = tokio::join!(join_all(limits), join_all(rights));
+        limits.into_iter().chain(rights).for_each(|outcome| _ = outcome.unwrap().saved().unwrap());
+
+        let parts = owner.ledgers(project, Recency::Fresh).await.unwrap();
+        let settings: Vec<Settings> = parts.iter().map(|part| part.settings).collect();
+        assert_eq!(settings, [settings[0]; 3]);
+        let may_read =
+            async |path| guest.stat(&Key::new(project, path), Pick::Latest, Recency::Fresh).await.is_ok();
+        let readable = join_all(["a", "n", "z"].map(may_read)).await;
+        assert_eq!(readable, [readable[0]; 3]);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_change_that_was_cut_short_is_reported_and_finished_by_the_next() {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    shell.run("admin split --at demo/m --yes");
+    let owner = cluster.profile().connect().unwrap();
+    let first = Key::new(owner.client().project("demo").await.unwrap().id, "");
+    let decision = owner.prepare(first, keel_proof::Op::Configure(vec![Setting::KeepVersions(Some(1))]));
+    owner.submit(&decision.unwrap()).await.unwrap().saved().unwrap();
+    assert!(shell.run("project show demo").contains("some rings still have older settings"));
+    assert_eq!(shell.json("project set demo", "in_step"), [true]);
+    assert_eq!(shell.json("project show demo", "keep_versions"), [1]);
+}

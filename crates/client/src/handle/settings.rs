@@ -1,0 +1,116 @@
+//! Changing a project's settings and rights.
+//!
+//! One request to the project's first ring decides a change. If the project has split, the first ring's result is
+//! then copied to the other rings, each on condition that nothing else was copied there meanwhile. So changes
+//! that run at once leave every ring with what the first ring decided last.
+
+use futures_util::future::try_join_all;
+use keel_proof::{Found, Key, Op, Outcome, ProjectId, PublicKey, Query, Refusal, Right, Setting, Settings};
+
+use super::User;
+use crate::{Certified, Error, Recency};
+
+/// A copy starts again only when another change or a split got ahead of it.
+const COPY_ATTEMPTS: usize = 32;
+
+const OVERTAKEN: Outcome = Outcome::Refused(Refusal::Outdated);
+
+type Grant = (PublicKey, Option<Right>);
+
+impl User {
+    /// Changes these settings, and leaves the others as the ring has them. With no changes, it only brings the
+    /// rings of a split project into line, and divides the quota among them anew.
+    pub async fn configure(
+        &self,
+        project: ProjectId,
+        changes: Vec<Setting>,
+    ) -> Result<Certified<Outcome>, Error> {
+        let decided = self.submit(&self.prepare(Key::new(project, ""), Op::Configure(changes))?).await?;
+        if decided.saved().is_ok() && decided.next_part(project).is_some() {
+            self.copy_settings(project).await.map_err(Error::unfinished)?;
+        }
+        Ok(decided)
+    }
+
+    /// Sets users' rights in a project that this user owns. `None` takes a right away.
+    pub async fn share(&self, project: ProjectId, grants: Vec<Grant>) -> Result<Certified<Outcome>, Error> {
+        let op = Op::Share { grants: grants.clone() };
+        let decided = self.submit(&self.prepare(Key::new(project, ""), op)?).await?;
+        let mut next = decided.next_part(project).filter(|_| decided.saved().is_ok());
+        while let Some(key) = next {
+            next = self.copy_rights(&key, &grants).await.map_err(Error::unfinished)?.next_part(project);
+        }
+        Ok(decided)
+    }
+
+    /// The first ring gets a copy too. That gives it its part of the quota, and shows that its settings were still
+    /// current after the other rings' revisions had been read.
+    async fn copy_settings(&self, project: ProjectId) -> Result<(), Error> {
+        'attempts: for _ in 0..COPY_ATTEMPTS {
+            let parts = self.ledgers(project, Recency::Fresh).await?;
+            let (decided, held) = (parts[0].settings, Vec::from_iter(parts.iter().map(|part| part.bytes())));
+            let quota = decided.quota.unwrap_or(0);
+            for (part, allowance) in parts.iter().zip(divide(quota, &held)) {
+                let key = part.certificate.head.range.start.clone().max(Key::new(project, ""));
+                let settings = Settings { reserved: quota - allowance, ..decided };
+                let op = Op::CopySettings { revision: part.revision, settings };
+                let copied = self.submit(&self.prepare(key, op)?).await?;
+                let has_split = copied.next_part(project) != part.next_part(project);
+                if copied.value == OVERTAKEN || has_split {
+                    continue 'attempts;
+                }
+                copied.saved()?;
+            }
+            return Ok(());
+        }
+        Err(Error::Refused(Refusal::Outdated))
+    }
+
+    /// Gives the ring that holds `key` the rights that these users now have in the first ring.
+    async fn copy_rights(&self, key: &Key, asked: &[Grant]) -> Result<Certified<Outcome>, Error> {
+        // An owner who has just left the project may no longer read the first ring.
+        let has_left = asked.contains(&(self.key(), None));
+        let current = async |&(user, right): &Grant| match self.right_of(key.project, user).await {
+            Err(Error::Denied) if has_left => Ok((user, right)),
+            found => Ok::<_, Error>((user, found?)),
+        };
+        for _ in 0..COPY_ATTEMPTS {
+            let revision = self.ledger_at(key, Recency::Fresh).await?.revision;
+            let grants = try_join_all(asked.iter().map(current)).await?;
+            let copied =
+                self.submit(&self.prepare(key.clone(), Op::CopyRights { revision, grants })?).await?;
+            if copied.value != OVERTAKEN {
+                return copied.saved().map(|_| copied);
+            }
+        }
+        Err(Error::Refused(Refusal::Outdated))
+    }
+
+    async fn right_of(&self, project: ProjectId, user: PublicKey) -> Result<Option<Right>, Error> {
+        let query = Query::Right(project, user);
+        let (reading, _) = self.ask(&Key::new(project, ""), query, None, Recency::Fresh).await?;
+        let Found::Right(right) = reading.found else { unreachable!("a right was looked up") };
+        Ok(right)
+    }
+}
+
+/// Each ring's part of a quota: what it holds, and an equal share of the rest.
+/// Parts that hold too much together are all cut down alike.
+fn divide(quota: u64, held: &[u64]) -> impl Iterator<Item = u64> {
+    let total: u128 = held.iter().copied().map(u128::from).sum();
+    held.iter().map(move |bytes| match u128::from(quota).checked_sub(total) {
+        Some(room) => bytes + room as u64 / held.len() as u64,
+        None => (u128::from(*bytes) * u128::from(quota) / total) as u64,
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn the_parts_of_a_quota_add_up_to_it_at_most() {
+        let divide = |quota, held| Vec::from_iter(super::divide(quota, held));
+        assert_eq!(divide(100, &[120]), [100]);
+        assert_eq!(divide(100, &[0, 9, 50]), [13, 22, 63]);
+        assert_eq!(divide(100, &[0, u64::MAX, u64::MAX]), [0, 50, 50]);
+    }
+}

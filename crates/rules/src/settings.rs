@@ -1,0 +1,48 @@
+//! Changes that concern a whole project: its settings, and the order in which those and its rights change.
+//!
+//! The project's first ring, which holds the empty path, decides each change. An owner then copies the result to
+//! the other rings of a split project. A copy names the revision that its ring had before the owner read the
+//! first ring, so a copy that was delayed never replaces a newer one.
+
+use keel_proof::map::MissingNode;
+use keel_proof::{Key, Ledger, ProjectId, Refusal, Request, Right, Setting, Settings};
+
+use crate::execution::{Execution, Step, require};
+
+impl Execution {
+    pub(crate) fn configure(&mut self, request: &Request, changes: &[Setting]) -> Step {
+        self.authorize_decision(request)?;
+        let project = request.key.project;
+        let settings = changes.iter().copied().fold(self.ledger(project)?.settings, Settings::with);
+        self.set_settings(project, settings)
+    }
+
+    pub(crate) fn copy_settings(&mut self, request: &Request, revision: u64, settings: Settings) -> Step {
+        self.authorize_copy(request, revision)?;
+        self.set_settings(request.key.project, settings)
+    }
+
+    pub(crate) fn authorize_decision(&self, request: &Request) -> Step {
+        self.authorize(request, Right::Own)?;
+        require(self.rules.committee.range.contains(&Key::new(request.key.project, "")), Refusal::Invalid)
+    }
+
+    pub(crate) fn authorize_copy(&self, request: &Request, revision: u64) -> Step {
+        self.authorize(request, Right::Own)?;
+        require(self.ledger(request.key.project)?.revision == revision, Refusal::Outdated)
+    }
+
+    pub(crate) fn advance_revision(&mut self, project: ProjectId) -> Result<(), MissingNode> {
+        let ledger = self.ledger(project)?;
+        self.ledgers.insert(project, Ledger { revision: ledger.revision + 1, ..ledger });
+        Ok(())
+    }
+
+    /// New limits apply to the versions that are there already, so a sweep starts at once.
+    fn set_settings(&mut self, project: ProjectId, settings: Settings) -> Step {
+        let mut ledger = Ledger { settings, ..self.ledger(project)? };
+        self.queue_sweep(project, &mut ledger, self.time, None)?;
+        self.ledgers.insert(project, ledger);
+        Ok(self.advance_revision(project)?)
+    }
+}
