@@ -7,6 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
+use keel_machine::flow::BanList;
 use keel_machine::{Action, Instant, Notice};
 use keel_proof::content::ChunkId;
 use keel_proof::{Blob, RingId, ServerId};
@@ -29,6 +30,8 @@ const SHUNNED_FOR: Duration = Duration::from_secs(20);
 pub struct Fetcher {
     wants: BTreeMap<ChunkId, Want>,
     sources: BTreeMap<ServerId, Source>,
+    /// The sources that are asked last.
+    shunned: BanList,
     /// The wants that rest, by when they are asked for next.
     resting: BTreeSet<(Instant, ChunkId)>,
     /// The chunks that arrived or were given up on, since this was last taken.
@@ -54,7 +57,6 @@ struct Source {
     asked: BTreeMap<ChunkId, Instant>,
     /// Its last delivery, or when it was first asked after being idle.
     heard: Instant,
-    shunned_until: Instant,
     /// A member that was only held up is forgiven when it delivers again, but not over and over.
     forgivable_from: Instant,
 }
@@ -68,15 +70,7 @@ impl Want {
 impl Source {
     fn new(round_trip: Duration) -> Self {
         let (never, queued, asked) = (Instant::default(), VecDeque::new(), BTreeMap::new());
-        Self {
-            round_trip,
-            window: Window::default(),
-            queued,
-            asked,
-            heard: never,
-            shunned_until: never,
-            forgivable_from: never,
-        }
+        Self { round_trip, window: Window::default(), queued, asked, heard: never, forgivable_from: never }
     }
 
     fn silent_at(&self) -> Instant {
@@ -109,7 +103,7 @@ impl Fetcher {
             self.sources.entry(*server).or_insert_with(|| Source::new(*round_trip));
         }
         let mut sources: Vec<_> = sources.into_iter().map(|(server, _)| server).collect();
-        let is_shunned = |server: &ServerId| self.sources[server].shunned_until > at;
+        let is_shunned = |server: &ServerId| self.shunned.contains(at, *server);
         // Waiting for any other than the source that was planned could close a circle of members that wait.
         let relayed = relayed && !is_shunned(&sources[0]);
         sources.sort_by_key(is_shunned);
@@ -134,8 +128,9 @@ impl Fetcher {
 
     pub fn delivered(&mut self, now: Instant, from: ServerId, chunk: ChunkId) {
         let Some(source) = self.sources.get_mut(&from) else { return };
-        if source.forgivable_from <= now && now < source.shunned_until {
-            (source.shunned_until, source.forgivable_from) = (now, now + SHUNNED_FOR);
+        if source.forgivable_from <= now && self.shunned.contains(now, from) {
+            self.shunned.lift(from);
+            source.forgivable_from = now + SHUNNED_FOR;
         }
         let Some(asked) = source.asked.get(&chunk) else { return };
         source.window.on_chunk(now.since(*asked), source.asked.len());
@@ -164,7 +159,7 @@ impl Fetcher {
     /// Asks others for all that this member owes, and asks it last for a while.
     pub fn shun(&mut self, now: Instant, server: ServerId, out: &mut Vec<Action>) {
         let Some(source) = self.sources.get_mut(&server) else { return };
-        source.shunned_until = now + SHUNNED_FOR;
+        self.shunned.ban(now, server, SHUNNED_FOR);
         source.window.close();
         let owed = std::mem::take(&mut source.asked).into_keys().chain(std::mem::take(&mut source.queued));
         owed.for_each(|chunk| self.try_next(now, chunk, out));

@@ -12,9 +12,9 @@
 mod action;
 mod clock;
 mod event;
+pub mod flow;
 mod hedges;
 mod lease;
-mod liars;
 mod standing;
 mod turns;
 mod worst;
@@ -33,7 +33,6 @@ pub use event::{Event, Notice, Snapshot};
 pub use hedges::Hedges;
 pub use keel_wire::admin::Space;
 pub use lease::{Lease, Leases};
-pub use liars::Liars;
 pub use standing::Standing;
 pub use turns::Turns;
 pub use worst::Worst;

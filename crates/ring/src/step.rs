@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use keel_machine::{Action, Context, Instant, Liars, Link, Notice, Now, Peer, Write};
+use keel_machine::flow::{BanList, LIAR_BAN};
+use keel_machine::{Action, Context, Instant, Link, Notice, Now, Peer, Write};
 use keel_proof::{Hash, Invalid, RingId, Role, SecretKey, ServerId, VotingKeys, encode};
 use keel_wire::reply::Reply;
 use keel_wire::ring::Echo;
@@ -18,7 +19,7 @@ pub(crate) struct Step<'a> {
     pub context: &'a Context,
     pub sealer: &'a mut Sealer,
     pub drag: &'a Drag,
-    pub liars: &'a mut Liars,
+    pub liars: &'a mut BanList,
     pub pace: &'a mut Pace,
     pub out: &'a mut Vec<Action>,
 }
@@ -28,13 +29,13 @@ pub(crate) struct Shared {
     pub context: Context,
     pub sealer: Sealer,
     pub drag: Drag,
-    liars: Liars,
+    liars: BanList,
     pub pace: Pace,
 }
 
 impl Shared {
     pub fn new(context: Context, sealer: Sealer) -> Self {
-        Self { context, sealer, drag: Drag::default(), liars: Liars::default(), pace: Pace::default() }
+        Self { context, sealer, drag: Drag::default(), liars: BanList::default(), pace: Pace::default() }
     }
 
     pub fn step<'a>(&'a mut self, now: Now, out: &'a mut Vec<Action>) -> Step<'a> {
@@ -106,7 +107,7 @@ impl Step<'_> {
 
     pub fn blame(&mut self, peer: Peer, why: Invalid) {
         if let Peer::Server(server) = peer {
-            self.liars.catch(self.now.instant, server);
+            self.liars.ban(self.now.instant, server, LIAR_BAN);
         }
         self.out.push(Action::Notice(Notice::Misbehaved { peer, why }));
     }

@@ -3,7 +3,8 @@
 
 use std::time::Duration;
 
-use keel_machine::{Action, Instant, Liars, Link, Notice, Now, Peer, Snapshot, Ticket};
+use keel_machine::flow::{BanList, LIAR_BAN};
+use keel_machine::{Action, Instant, Link, Notice, Now, Peer, Snapshot, Ticket};
 use keel_proof::{Hash, Invalid, RingId, ServerId};
 use keel_wire::reply::{Declined, Reply};
 use keel_wire::tree::{ToHolder, ToTree};
@@ -24,7 +25,8 @@ pub struct Turn<'a> {
 #[derive(Default)]
 pub struct Shared {
     pub budget: Budget,
-    pub liars: Liars,
+    /// The servers that were lately caught lying, in any ring.
+    pub liars: BanList,
     last_ticket: Ticket,
 }
 
@@ -70,12 +72,12 @@ impl Turn<'_> {
     }
 
     pub fn blame(&mut self, server: ServerId, why: Invalid) {
-        self.shared.liars.catch(self.now.instant, server);
+        self.shared.liars.ban(self.now.instant, server, LIAR_BAN);
         self.out.push(Action::Notice(Notice::Misbehaved { peer: Peer::Server(server), why }));
     }
 
     pub fn is_liar(&self, server: ServerId) -> bool {
-        self.shared.liars.includes(self.now.instant, server)
+        self.shared.liars.contains(self.now.instant, server)
     }
 
     pub fn rare(&mut self, what: &'static str) {

@@ -4,12 +4,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use keel_machine::flow::BanList;
 use keel_machine::{Hedges, Instant};
 use keel_proof::catalog::Announcement;
 use keel_proof::{Certificate, Committee, Directory, Epoch, Hash, Invalid, Key, Lineage, RingId};
 use keel_proof::{Cut, KeyRange, ProjectId, ServerId, SiteId, Succession, Verified, Verifier, View};
 
-use super::content::{Detours, PoorRelays};
+use super::content::Detours;
 use super::gate::Gate;
 use super::overtaken::Overtaken;
 use super::probation::Probation;
@@ -38,7 +39,8 @@ pub struct Knowledge {
     pub(crate) suspicion: Suspicion,
     pub(super) hedges: Hedges,
     pub(super) overtaken: Overtaken,
-    pub(crate) poor_relays: PoorRelays,
+    /// The members that lately held an upload up. They get chunks, and are given none to pass on.
+    pub(crate) poor_relays: BanList,
     pub(crate) detours: BTreeMap<RingId, Detours>,
     /// The rings whose gates may have someone to admit.
     pub(super) stirred: Vec<RingId>,
@@ -63,8 +65,9 @@ pub(crate) struct Ring {
 #[derive(Default)]
 pub(crate) struct Servers {
     down: BTreeSet<ServerId>,
-    /// How many lies, and when the last was.
-    liars: BTreeMap<ServerId, (u64, Instant)>,
+    /// How many lies each server was caught in.
+    lies: BTreeMap<ServerId, u64>,
+    shunned: BanList,
 }
 
 impl Knowledge {
@@ -83,7 +86,7 @@ impl Knowledge {
             suspicion: Suspicion::new(),
             hedges: Hedges::default(),
             overtaken: Overtaken::default(),
-            poor_relays: PoorRelays::default(),
+            poor_relays: BanList::default(),
             detours: BTreeMap::new(),
             stirred: Vec::new(),
         };
@@ -164,7 +167,7 @@ impl Knowledge {
 
     /// How many lies each server has been caught in.
     pub fn lies(&self) -> BTreeMap<ServerId, u64> {
-        self.servers.liars.iter().map(|(server, (lies, _))| (*server, *lies)).collect()
+        self.servers.lies.clone()
     }
 
     pub fn expect_use_of(&mut self, project: ProjectId) {
@@ -295,8 +298,8 @@ impl Knowledge {
     }
 
     pub(crate) fn caught(&mut self, now: Instant, server: ServerId) {
-        let (lies, last) = self.servers.liars.entry(server).or_default();
-        (*lies, *last) = (*lies + 1, now);
+        *self.servers.lies.entry(server).or_default() += 1;
+        self.servers.shunned.ban(now, server, SHUN);
     }
 
     /// A value that nobody else can predict.
@@ -359,6 +362,6 @@ impl Servers {
     }
 
     pub fn is_shunned(&self, now: Instant, server: ServerId) -> bool {
-        self.liars.get(&server).is_some_and(|(_, last)| now.since(*last) < SHUN)
+        self.shunned.contains(now, server)
     }
 }

@@ -53,7 +53,7 @@ impl Seat {
         let views = self.term.view().next()..=self.leaders_next_view();
         let ahead = self.others().filter(|server| views.contains(&self.term.changes.entered(*server)));
         ahead
-            .filter(|server| !step.liars.includes(now, *server))
+            .filter(|server| !step.liars.contains(now, *server))
             .filter(|server| {
                 self.peers.fit_for(now, *server).is_some() && !self.strays.fetched.holds(now, *server)
             })

@@ -9,11 +9,12 @@ use keel_machine::Instant;
 use keel_proof::content::ChunkId;
 use keel_proof::map::NodeSource;
 use keel_proof::state::State;
-use keel_proof::{Epoch, Hash, Role, ServerId};
+use keel_proof::{Epoch, Hash, ServerId};
 use keel_wire::tree::{Purpose, ToHolder};
 
 use super::descent::{self, NODES_A_FETCH};
 use super::window::MOST_CHUNKS;
+use crate::budget::{TO_PRIMARIES, TO_SECONDARIES};
 use crate::chain::Chain;
 use crate::pulls::CHUNKS_A_FETCH;
 use crate::turn::Turn;
@@ -99,8 +100,8 @@ impl Supply {
         if let Some((&server, copier)) = next.filter(|_| turn.shared.budget.is_open(turn.now.instant)) {
             self.served_last = server;
             let bytes = copier.send_nodes(turn, server) + copier.send_chunks(turn, server);
-            let to = if turn.place.is_primary(server) { Role::Primary } else { Role::Secondary };
-            turn.shared.budget.spend(turn.now.instant, bytes, to);
+            let rate = if turn.place.is_primary(server) { TO_PRIMARIES } else { TO_SECONDARIES };
+            turn.shared.budget.spend(turn.now.instant, bytes as u64, rate);
         }
     }
 }

@@ -12,6 +12,7 @@ use keel_machine::Instant;
 use keel_proof::{Height, Position, Role, ServerId};
 use keel_wire::tree::ToHolder;
 
+use crate::budget::TO_SECONDARIES;
 use crate::chain::Chain;
 use crate::turn::Turn;
 
@@ -139,7 +140,7 @@ impl Feed {
     fn push(&mut self, turn: &mut Turn, chain: &Chain, sent: Option<Height>, to: Vec<ServerId>, owed: bool) {
         let (push, bytes) = chain.push_after(sent);
         if owed {
-            turn.shared.budget.spend(turn.now.instant, bytes * to.len(), Role::Secondary);
+            turn.shared.budget.spend(turn.now.instant, (bytes * to.len()) as u64, TO_SECONDARIES);
         }
         for server in &to {
             match self.children.get_mut(server) {

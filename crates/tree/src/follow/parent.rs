@@ -5,12 +5,13 @@
 //! we move to that witness. We move back up to a better elder once it is forgiven and shows that it is current.
 //!
 //! A parent may trail a little once, as in a slow moment. One that makes a habit of it is left too, and so is
-//! one of the [liars](keel_machine::Liars), whatever it lied about.
+//! one that was caught lying, whatever it lied about.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use keel_machine::Instant;
+use keel_machine::flow::BanList;
 use keel_proof::{Head, Height, Lineage, ServerId};
 use keel_wire::tree::{Tip, ToHolder};
 
@@ -54,7 +55,7 @@ pub struct Parent {
     server: ServerId,
     /// Best first.
     elders: Vec<ServerId>,
-    shunned: BTreeMap<ServerId, Shun>,
+    shunned: BanList,
     lag: Duration,
     calm_at: Instant,
     probation_ends: Instant,
@@ -79,18 +80,13 @@ struct Sighting {
     due: Instant,
 }
 
-struct Shun {
-    until: Instant,
-    term: Duration,
-}
-
 impl Parent {
     pub fn new(turn: &Turn, lineage: &Lineage) -> Self {
         let elders = turn.place.elders(lineage.committee());
         Self {
             server: elders[0],
             elders,
-            shunned: BTreeMap::new(),
+            shunned: BanList::default(),
             beat: turn.now.instant + turn.jitter(BEAT),
             beats: 0,
             lookout: Lookout::new(turn),
@@ -177,12 +173,12 @@ impl Parent {
     }
 
     fn shun(&mut self, turn: &Turn, server: ServerId, offence: Offence) {
-        let recent = self.shunned.get(&server).filter(|shun| !turn.passed(shun.until + LONGEST_SHUN));
+        let recent = self.shunned.latest(server).filter(|shun| !turn.passed(shun.until + LONGEST_SHUN));
         let term = match offence {
             Offence::Slow => recent.map_or(FIRST_SHUN, |shun| (4 * shun.term).min(LONGEST_SHUN)),
             Offence::Skipped | Offence::Lied => LONGEST_SHUN,
         };
-        self.shunned.insert(server, Shun { until: turn.after(term), term });
+        self.shunned.ban(turn.now.instant, server, term);
     }
 
     fn shuns(&self, turn: &Turn, server: ServerId) -> bool {
@@ -190,8 +186,7 @@ impl Parent {
     }
 
     fn forgiven_at(&self, turn: &Turn, server: ServerId) -> Instant {
-        let shunned_until = self.shunned.get(&server).map(|shun| shun.until).unwrap_or_default();
-        shunned_until.max(turn.shared.liars.forgiven_at(server))
+        self.shunned.until(server).max(turn.shared.liars.until(server))
     }
 
     pub fn deadline(&self) -> Instant {

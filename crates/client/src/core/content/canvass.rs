@@ -15,6 +15,9 @@ use crate::core::Session;
 use crate::core::errand::{Troubles, Turn};
 use crate::{Error, Trouble};
 
+/// How long a member that held an upload up is given no chunks to pass on.
+const PASSED_OVER_FOR: Duration = Duration::from_secs(20);
+
 const FIRST_PAUSE: Duration = Duration::from_millis(400);
 const LONGEST_PAUSE: Duration = Duration::from_secs(4);
 
@@ -62,7 +65,9 @@ impl Canvass {
     }
 
     pub fn blame(&self, turn: &mut Turn, prompt: impl Fn(ServerId) -> bool) {
-        turn.knowledge.poor_relays.add(turn.now.instant, self.way.suspects(self.committee.faults(), prompt));
+        for server in self.way.suspects(self.committee.faults(), prompt) {
+            turn.knowledge.poor_relays.ban(turn.now.instant, server, PASSED_OVER_FOR);
+        }
     }
 
     /// When a round that fails quickly may be followed by the next.
@@ -121,7 +126,7 @@ fn plan(turn: &mut Turn, shape: Shape, committee: &Committee, passed_over: impl 
     };
     // Or the nearest member would be the entry whatever it did, and could get the rest blamed for ever.
     if !committee.servers().any(|server| is_fit(turn, server)) {
-        turn.knowledge.poor_relays.forgive(committee);
+        committee.servers().for_each(|server| turn.knowledge.poor_relays.lift(server));
         turn.knowledge.detours.remove(&committee.ring);
     }
     let delay = |from, to| turn.knowledge.directory().delay(from, to);

@@ -17,7 +17,6 @@ mod window;
 pub(super) use claim::Claim;
 pub(super) use detours::Detours;
 pub(super) use fetch::Fetch;
-pub(super) use relays::PoorRelays;
 pub(super) use save::Save;
 pub(super) use stock::Stock;
 pub use window::{Window, Windows};

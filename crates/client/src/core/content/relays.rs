@@ -2,16 +2,12 @@
 //!
 //! Members join the way one by one, each where it is cheapest.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
-use keel_machine::Instant;
 use keel_proof::{Committee, Member, ServerId, SiteId};
 use keel_wire::depot::Relay;
 
 use super::detours::Hop;
-
-const PASSED_OVER_FOR: Duration = Duration::from_secs(20);
 
 #[derive(Clone, Copy, Debug)]
 pub(super) enum Shape {
@@ -28,10 +24,6 @@ pub(super) struct Way {
     /// When the network alone would have brought a quorum's replies.
     pub quorum_time: Duration,
 }
-
-/// The members that lately held an upload up. They get chunks, and are given none to pass on.
-#[derive(Default)]
-pub(crate) struct PoorRelays(BTreeMap<ServerId, Instant>);
 
 impl Way {
     /// Only the members that are `fit` pass chunks on, unless none is.
@@ -96,20 +88,6 @@ impl Way {
         let spared = failed <= faults && failed < self.relays.iter().filter(is_first_hop).count();
         let ends = broken().flat_map(|relay| [relay.from, relay.to]);
         ends.filter(|server| !spared || *server != self.entry).collect()
-    }
-}
-
-impl PoorRelays {
-    pub fn forgive(&mut self, committee: &Committee) {
-        self.0.retain(|server, _| committee.member(*server).is_err());
-    }
-
-    pub fn add(&mut self, now: Instant, servers: Vec<ServerId>) {
-        self.0.extend(servers.into_iter().map(|server| (server, now + PASSED_OVER_FOR)));
-    }
-
-    pub fn contains(&self, now: Instant, server: ServerId) -> bool {
-        self.0.get(&server).is_some_and(|until| now < *until)
     }
 }
 
