@@ -9,7 +9,7 @@ use keel_wire::{Lane, VERSION};
 use crate::frame::HEADER_BYTES;
 use crate::hello::Hello;
 use crate::tls::Credentials;
-use crate::{Dialer, Dialled, LinkEvent};
+use crate::{Dialer, Dialled, Frame, LinkEvent};
 
 #[derive(Clone)]
 pub struct Endpoint {
@@ -24,6 +24,7 @@ pub struct Endpoint {
 #[derive(Debug, Default)]
 pub struct Meter {
     sent: AtomicU64,
+    save_content_sent: AtomicU64,
     received: AtomicU64,
     connections: AtomicU64,
 }
@@ -67,6 +68,11 @@ impl Meter {
         self.sent.load(Relaxed)
     }
 
+    /// The part of [`Self::sent`] that was the content of saves. A frame counts once it is written.
+    pub fn save_content_sent(&self) -> u64 {
+        self.save_content_sent.load(Relaxed)
+    }
+
     pub fn received(&self) -> u64 {
         self.received.load(Relaxed)
     }
@@ -81,8 +87,10 @@ impl Meter {
         Counted(self)
     }
 
-    pub(crate) fn count_sent(&self, bytes: usize) {
-        self.sent.fetch_add(bytes as u64, Relaxed);
+    pub(crate) fn count_sent(&self, frames: &[Frame]) {
+        let sum = |bytes: fn(&Frame) -> usize| frames.iter().map(bytes).sum::<usize>() as u64;
+        self.sent.fetch_add(sum(Frame::size), Relaxed);
+        self.save_content_sent.fetch_add(sum(|frame| frame.save_content_bytes), Relaxed);
     }
 
     pub(crate) fn count_received(&self, body: &[u8]) {

@@ -22,6 +22,8 @@ pub struct Frame {
     tail: Bytes,
     /// For a reply.
     pub(crate) tag: Option<Tag>,
+    /// See [`Message::save_content_bytes`].
+    pub(crate) save_content_bytes: usize,
 }
 
 /// Keeps as much of what is written as it has room for.
@@ -35,7 +37,8 @@ impl Frame {
     pub fn new(message: &Message) -> Option<Self> {
         let tail = message.trailing_chunk().filter(|chunk| chunk.len() > TRUSTED_BYTES);
         let frame = Self::ending_in(message, tail.map(|chunk| chunk.0.clone()).unwrap_or_default())?;
-        Some(if let Message::Reply(tag, _) = message { Self { tag: Some(*tag), ..frame } } else { frame })
+        let tag = if let Message::Reply(tag, _) = message { Some(*tag) } else { None };
+        Some(Self { tag, save_content_bytes: message.save_content_bytes(), ..frame })
     }
 
     pub(crate) fn of(value: &impl BorshSerialize) -> Option<Self> {
@@ -47,13 +50,13 @@ impl Frame {
         let room = HEADER_BYTES + length - tail.len();
         let mut head = Head { bytes: Vec::with_capacity(room), room };
         (length as u32, value).serialize(&mut head).ok()?;
-        Some(Self { head: head.bytes.into(), tail, tag: None })
+        Some(Self { head: head.bytes.into(), tail, tag: None, save_content_bytes: 0 })
     }
 
     /// What a hostile peer might send.
     #[cfg(test)]
     pub(crate) fn raw(bytes: &'static [u8]) -> Self {
-        Self { head: Bytes::from_static(bytes), tail: Bytes::new(), tag: None }
+        Self { head: Bytes::from_static(bytes), tail: Bytes::new(), tag: None, save_content_bytes: 0 }
     }
 
     pub(crate) fn size(&self) -> usize {

@@ -207,7 +207,7 @@ impl Outbox {
                 }
             }
             timeout(STALL, writer.flush()).await??;
-            meter.count_sent(run.bytes());
+            meter.count_sent(&run.frames);
         }
     }
 

@@ -26,6 +26,7 @@ impl Counters {
     pub fn snapshot(&self) -> BTreeMap<String, u64> {
         let mut counts = self.counts.lock().clone();
         counts.insert("bytes_sent".into(), self.network.meter().sent());
+        counts.insert("save_content_bytes_sent".into(), self.network.meter().save_content_sent());
         counts.insert("bytes_received".into(), self.network.meter().received());
         counts.insert("clients".into(), self.network.clients() as u64);
         counts.insert("connections".into(), self.network.meter().connections());

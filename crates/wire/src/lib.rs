@@ -53,6 +53,19 @@ impl Message {
         }
     }
 
+    /// The bytes of file content that the message carries on a save's way to the ring's members.
+    /// Content that is served to readers and caches does not count.
+    pub fn save_content_bytes(&self) -> usize {
+        match self {
+            Self::Ring(message) => message.save_content_bytes(),
+            Self::Depot(
+                ToDepot::Upload(_, Step::Put { bytes, .. })
+                | ToDepot::Member { message: Transfer::Push { bytes, .. } | Transfer::Here(bytes), .. },
+            ) => bytes.len(),
+            Self::Depot(_) | Self::Tree(_) | Self::Reply(..) => 0,
+        }
+    }
+
     /// The chunk in which its encoding ends, if it is of a kind that passes large files on.
     pub fn trailing_chunk(&self) -> Option<&Blob> {
         match self {

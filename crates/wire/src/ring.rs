@@ -152,7 +152,41 @@ pub struct Echo {
     pub yours: Option<u64>,
 }
 
+impl Parcel {
+    fn content_bytes(&self) -> usize {
+        self.contents.iter().map(|content| content.len()).sum()
+    }
+}
+
+impl ToMember {
+    /// Every variant is named, so that a new message with content cannot go uncounted.
+    fn save_content_bytes(&self) -> usize {
+        match self {
+            Self::Propose { parcel, .. } => parcel.content_bytes(),
+            Self::Forward { update, .. } => update.content.len(),
+            Self::Fetched { parcels, .. } => parcels.iter().map(Parcel::content_bytes).sum(),
+            Self::Vote(_)
+            | Self::Complain(_)
+            | Self::ViewChange { .. }
+            | Self::NewView(_)
+            | Self::Fetch { .. }
+            | Self::Inquire { .. }
+            | Self::Standing(_)
+            | Self::Hearsay(_)
+            | Self::Evidence(_) => 0,
+        }
+    }
+}
+
 impl ToRing {
+    pub(crate) fn save_content_bytes(&self) -> usize {
+        match self {
+            Self::Submit { update, .. } => update.content.len(),
+            Self::Member { message, .. } => message.save_content_bytes(),
+            _ => 0,
+        }
+    }
+
     pub fn lane(&self) -> Lane {
         match self {
             Self::Submit { .. } | Self::Await { .. } | Self::Survey(_) | Self::Obey(..) => Lane::Batches,
