@@ -78,6 +78,11 @@ impl Cluster {
         self.tally.lock().account(disks, lies, info);
     }
 
+    /// So far, as this machine's servers saw it.
+    pub fn leaders_replaced(&self) -> usize {
+        self.tally.lock().leaders_replaced()
+    }
+
     /// Each server, with the bytes on its disk and the most memory that it has had.
     pub fn footprints(&self) -> impl Iterator<Item = (&'static Seat, u64, u64)> {
         let memory = |process: &Process| process.id().map_or(0, peak_memory);

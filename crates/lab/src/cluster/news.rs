@@ -25,9 +25,9 @@ pub(super) struct Briefing {
 #[derive(Serialize, Deserialize)]
 pub(super) enum News {
     Listening,
-    /// It began a view. `at` is `None` before the start was fixed.
+    /// It began a view. The time is Unix time, since the run's start may not be fixed yet.
     View {
-        at: Option<i64>,
+        unix_us: i64,
         ring: u64,
         epoch: u64,
         view: u64,
@@ -46,6 +46,7 @@ pub(super) enum News {
 pub(super) struct Sample {
     pub at: i64,
     pub usage: Usage,
+    pub save_content_bytes: u64,
     /// By the index of the fault.
     pub acted: BTreeMap<usize, u64>,
     /// By the server that was caught.

@@ -158,7 +158,7 @@ impl Process {
         let edges = self.faults().flat_map(|fault| [Some(fault.at), fault.until]).flatten();
         for edge in edges.filter(|edge| *edge > now).collect::<BTreeSet<_>>() {
             clock.reach(edge).await;
-            for fault in self.faults().filter(|fault| fault.at == edge && fault.changes_disk()) {
+            for fault in self.faults().filter(|fault| fault.at == edge && fault.kind.changes_disk()) {
                 self.change_disk(fault).await?;
             }
             if self.faults().any(|fault| fault.at == edge && fault.kind == FaultKind::Restart) {

@@ -18,7 +18,7 @@ use rustix::process::{Signal, set_parent_process_death_signal};
 
 use super::Usage;
 use super::news::{Briefing, News, Sample};
-use crate::clock::{Clock, SECOND, duration};
+use crate::clock::{Clock, SECOND, duration, unix_us};
 use crate::formats::workload::FaultKind;
 use crate::plan::Binding;
 use crate::wan::{self, Builtin};
@@ -111,8 +111,8 @@ impl Insider {
                 *self.caught.lock().entry(liar.0).or_default() += 1;
             }
             Notice::View { ring, epoch, view, leader } => {
-                let at = self.clock.get().map(Clock::now);
-                tell(&News::View { at, ring: ring.0, epoch: epoch.0, view: view.0, leader: leader.0 });
+                let (ring, epoch, view, leader) = (ring.0, epoch.0, view.0, leader.0);
+                tell(&News::View { unix_us: unix_us(), ring, epoch, view, leader });
             }
             Notice::FirstVote(ring, _) => {
                 if let Some(clock) = self.clock.get() {
@@ -128,7 +128,7 @@ impl Insider {
         let clock = self.clock.wait();
         let usage = || {
             let counts = counters.snapshot();
-            Usage::now(counts["bytes_sent"], counts["connections"])
+            (Usage::now(counts["bytes_sent"], counts["connections"]), counts["save_content_bytes_sent"])
         };
         let news = |(fault, tally, told): &mut (usize, Tally, u64)| {
             let acted = tally.acted();
@@ -141,7 +141,8 @@ impl Insider {
             let now = usage();
             let acted = self.tallies.lock().iter_mut().map(news).collect();
             let caught = std::mem::take(&mut *self.caught.lock());
-            tell(&News::Sample(Sample { at, usage: now.since(before), acted, caught }));
+            let (usage, save_content_bytes) = (now.0.since(before.0), now.1 - before.1);
+            tell(&News::Sample(Sample { at, usage, save_content_bytes, acted, caught }));
             before = now;
         }
     }

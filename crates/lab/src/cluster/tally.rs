@@ -5,8 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use keel_proof::{Role, ServerId};
 
 use super::news::{News, Sample};
-use crate::clock::seconds;
-use crate::formats::run_info::{BoundFault, LeaderChange, Resources, RunInfo};
+use crate::clock::{SECOND, seconds};
+use crate::formats::run_info::{BoundFault, ContentSent, LeaderChange, Resources, RunInfo};
 use crate::plan::{Binding, Plan, Seat};
 
 pub(super) struct Tally {
@@ -15,6 +15,8 @@ pub(super) struct Tally {
     /// Those that have been asked to stop, and have not yet.
     pub stopping: BTreeSet<ServerId>,
     resources: BTreeMap<ServerId, Resources>,
+    /// The bytes of saves' content that the servers sent, by second.
+    content_sent: BTreeMap<i64, u64>,
     /// By fault.
     acted: BTreeMap<usize, u64>,
     /// By the server that was caught.
@@ -26,7 +28,10 @@ pub(super) struct Tally {
 }
 
 struct Change {
-    record: LeaderChange,
+    unix_us: i64,
+    ring: u64,
+    epoch: u64,
+    view: u64,
     from: u32,
     to: u32,
 }
@@ -50,6 +55,7 @@ impl Tally {
             crashes,
             stopping,
             resources,
+            content_sent: BTreeMap::new(),
             acted,
             caught,
             changes,
@@ -69,14 +75,12 @@ impl Tally {
         match news {
             News::Listening => {}
             News::Sample(sample) => self.add(from, sample),
-            News::View { at, ring, epoch, view, leader } => {
+            News::View { unix_us, ring, epoch, view, leader } => {
                 let newest = self.views.entry(ring).or_insert((view, leader));
                 let before =
                     if view > newest.0 { std::mem::replace(newest, (view, leader)).1 } else { leader };
-                let Some(at_us) = at else { return };
                 if before != leader {
-                    let record = LeaderChange { at_us, ring, epoch, view, leader: self.name(leader) };
-                    self.changes.push(Change { record, from: before, to: leader });
+                    self.changes.push(Change { unix_us, ring, epoch, view, from: before, to: leader });
                 }
             }
             News::FirstVote { at, ring } => {
@@ -93,6 +97,9 @@ impl Tally {
         if 0 < sample.at && sample.at <= self.plan.duration_us() {
             sample.usage.add_to(self.resources.entry(from.id).or_default());
         }
+        if 0 < sample.at && sample.save_content_bytes > 0 {
+            *self.content_sent.entry((sample.at - 1) / SECOND).or_default() += sample.save_content_bytes;
+        }
         sample.acted.into_iter().for_each(|(fault, count)| *self.acted.entry(fault).or_default() += count);
         sample.caught.into_iter().for_each(|(liar, count)| *self.caught.entry(liar).or_default() += count);
     }
@@ -108,11 +115,25 @@ impl Tally {
             let used = self.resources.get(&seat.id).cloned().unwrap_or_default();
             info.resources.push(Resources { name: seat.name.clone(), role, disk_bytes, ..used });
         }
-        info.faults = self.plan.faults.iter().map(|fault| self.bound(fault, lies)).collect();
-        info.leader_changes = self.changes.iter().map(|change| change.record.clone()).collect();
+        let start = info.start_unix_us;
+        info.faults = self.plan.faults.iter().map(|fault| self.bound(fault, lies, start)).collect();
+        let record = |&Change { unix_us, ring, epoch, view, to, .. }: &Change| LeaderChange {
+            at_us: unix_us - start,
+            ring,
+            epoch,
+            view,
+            leader: self.name(to),
+        };
+        info.leader_changes = self.changes.iter().map(record).collect();
+        let sent = |(&second, &by_servers)| ContentSent { second, by_servers, by_clients: 0 };
+        info.content_sent.extend(self.content_sent.iter().map(sent));
         info.remarks.extend(self.returns.iter().map(Return::remark));
         info.remarks.extend(self.false_alarms(lies));
         info.void.extend(self.crashes.iter().cloned());
+    }
+
+    pub fn leaders_replaced(&self) -> usize {
+        self.changes.len()
     }
 
     /// A server that mounts no attack should never be taken for a liar.
@@ -125,12 +146,14 @@ impl Tally {
         })
     }
 
-    fn bound(&self, fault: &Binding, lies: &BTreeMap<ServerId, u64>) -> BoundFault {
+    fn bound(&self, fault: &Binding, lies: &BTreeMap<ServerId, u64>, start_unix_us: i64) -> BoundFault {
         let is_local = |server: u32| self.plan.local_servers().any(|seat| seat.id.0 == server);
         let rejected = fault.servers.iter().flat_map(|id| [self.caught.get(id), lies.get(&ServerId(*id))]);
         // Only the new leader's machine counts a change, so that it is counted once.
         let deposed = self.changes.iter().filter(|change| {
-            fault.holds_at(change.record.at_us) && fault.servers.contains(&change.from) && is_local(change.to)
+            fault.holds_at(change.unix_us - start_unix_us)
+                && fault.servers.contains(&change.from)
+                && is_local(change.to)
         });
         let caught = rejected.flatten().sum::<u64>() + deposed.count() as u64;
         BoundFault {

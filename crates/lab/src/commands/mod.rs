@@ -44,6 +44,11 @@ impl ClusterArgs {
     fn setup(&self) -> Result<Setup> {
         let topology = self.topology.as_deref().map_or_else(|| Ok(Topology::tidewater()), Topology::load)?;
         let workload = Workload::load(&self.files, &self.set, &topology)?;
+        ensure!(
+            self.wan == Wan::None || !(workload.has_loss() || workload.has_limits()),
+            "--wan {} cannot lose packets or limit links; shape the links, and use --wan none",
+            self.wan
+        );
         Ok(Setup {
             topology: topology.scaled(workload.cluster.delay_scale),
             workload,

@@ -166,6 +166,7 @@ async fn conduct(
     clock.reach(plan.calm_us()).await;
     (info.echoes, info.probes, info.lateness_us) = (echoes, findings.probes, findings.lateness_us);
     info.resources.extend(findings.resources);
+    info.content_sent = findings.content_sent;
     // A long audit may be cut short, and made later by `keel-lab audit`.
     let mut so_far = info.clone();
     cluster.account(&findings.lies, &mut so_far);
@@ -188,9 +189,12 @@ async fn prepare(plan: &'static Plan, folder: &RunFolder, cluster: &mut Cluster)
     cluster.found()?;
     cluster.start().await?;
     let roll = async { if plan.setup.hosts.len() > 1 { roll_call::create(plan).await } else { Ok(()) } };
-    tokio::try_join!(preload::run(plan, folder), roll)?;
+    let preloaded = tokio::try_join!(preload::run(plan, folder), roll);
+    let (took, replaced) = (began.elapsed().as_secs_f64(), cluster.leaders_replaced());
+    let course = format!("{took:.1} s, with {replaced} leaders replaced");
+    preloaded.with_context(|| format!("the preload failed after {course}"))?;
     owner_profile(plan, folder, plan.setup.hosts[plan.setup.me].site)?;
-    eprintln!("started and preloaded in {:.1} s", began.elapsed().as_secs_f64());
+    eprintln!("started and preloaded in {course}");
     if let Some(start) = plan.setup.start_unix_us.filter(|_| plan.has_old_disks()) {
         Clock::starting_at(start).reach(-plan.warmup_us() - MARGIN_US).await;
     }

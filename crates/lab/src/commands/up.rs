@@ -73,7 +73,7 @@ async fn host(plan: &'static Plan, folder: &RunFolder, site: usize, words: &[Str
         Err(error) = cluster.suffer(clock) => return Err(error),
     };
 
-    let mut info = RunInfo::default();
+    let mut info = RunInfo { start_unix_us: clock.start_unix_us, ..RunInfo::default() };
     cluster.account(&Default::default(), &mut info);
     for fault in info.faults.iter().filter(|fault| fault.kind.is_attack()) {
         eprintln!("{} by {} acted {} times", fault.kind, fault.servers.join(", "), fault.acted);

@@ -30,7 +30,9 @@ pub struct RunInfo {
     pub topology: Option<Topology>,
     pub echoes: Vec<Echo>,
     pub faults: Vec<BoundFault>,
+    /// Those of the preload and the warm-up too, at negative times.
     pub leader_changes: Vec<LeaderChange>,
+    pub content_sent: Vec<ContentSent>,
     pub resources: Vec<Resources>,
     /// How late the load began its operations, in microseconds: all of them, or a fair sample.
     /// If it is empty, the report takes `start_us - due_us` from the history.
@@ -77,6 +79,14 @@ pub struct LeaderChange {
     pub epoch: u64,
     pub view: u64,
     pub leader: String,
+}
+
+/// The bytes of saves' content that one machine wrote to its connections in one second.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct ContentSent {
+    pub second: i64,
+    pub by_clients: u64,
+    pub by_servers: u64,
 }
 
 /// What one process used during the measured run.
@@ -127,6 +137,7 @@ impl RunInfo {
     fn with(mut self, other: Self) -> Self {
         self.echoes.extend(other.echoes);
         self.leader_changes.extend(other.leader_changes);
+        self.content_sent.extend(other.content_sent);
         self.resources.extend(other.resources);
         self.lateness_us.extend(other.lateness_us);
         self.spread.extend(other.spread);

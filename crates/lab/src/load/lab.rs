@@ -1,6 +1,7 @@
 //! One lab's users, at work on their share of the schedule.
 //!
 //! The loop is open: each job starts when it is due, as a task of its own, whatever became of the others.
+//! Only a stream with `in_flight` is closed: it leaves out the jobs that find it full.
 
 use std::sync::Arc;
 
@@ -9,7 +10,7 @@ use keel_net::{Meter, sleep_until};
 use keel_proof::{SiteId, Verifier};
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
-use tokio::sync::mpsc;
+use tokio::sync::{Semaphore, mpsc};
 use tokio::task::JoinSet;
 
 use super::actor::{Cast, Occasion};
@@ -51,6 +52,8 @@ pub(super) struct Lab {
     clients: Vec<Client>,
     /// In the order of their numbers.
     users: Vec<Actor>,
+    /// By stream: how many more operations may be open.
+    room: Vec<Option<Semaphore>>,
     pen: Pen,
     life: usize,
     findings: Mutex<Findings>,
@@ -89,7 +92,9 @@ impl Lab {
             }
         };
         let users = plan.people.users_of(index).map(actor).collect();
-        Self { plan, site, clients, users, pen, life, findings: Mutex::default() }
+        let streams = plan.setup.workload.traffic.iter();
+        let room = streams.map(|stream| stream.in_flight.map(|most| Semaphore::new(most as usize))).collect();
+        Self { plan, site, clients, users, room, pen, life, findings: Mutex::default() }
     }
 
     pub fn meters(&self) -> Vec<Arc<Meter>> {
@@ -139,6 +144,9 @@ impl Lab {
     }
 
     async fn carry_out(&self, job: &Job, clock: Clock) {
+        let Ok(_open) = self.room[job.stream].as_ref().map(Semaphore::try_acquire).transpose() else {
+            return;
+        };
         let actor = &self.users[job.user as usize / self.plan.people.labs.len()];
         let phase = if job.due < 0 { Phase::Warmup } else { Phase::Run };
         let mut occasion = Occasion { clock, phase, stream: Some(job.stream), due: job.due };

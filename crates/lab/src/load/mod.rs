@@ -34,7 +34,7 @@ use crate::clock::{Clock, SECOND, duration};
 use crate::cluster::Usage;
 use crate::folder::RunFolder;
 use crate::formats::probe::Probe;
-use crate::formats::run_info::Resources;
+use crate::formats::run_info::{ContentSent, Resources};
 use crate::plan::{Plan, Schedule, Sharing};
 use crate::wan::at_site;
 
@@ -62,6 +62,7 @@ pub struct Findings {
     pub probes: Vec<Probe>,
     pub lies: BTreeMap<ServerId, u64>,
     pub resources: Option<Resources>,
+    pub content_sent: Vec<ContentSent>,
 }
 
 impl Load {
@@ -96,7 +97,11 @@ impl Load {
         if !labs.is_empty() {
             let thread = thread::Builder::new().name("schedule".into());
             thread.spawn(move || hand_out(plan, schedule, &shifts, clock))?;
-            let (resources, labs) = tokio::join!(measure(plan, &meters, clock), try_join_all(labs));
+            let mut content = ContentMeter { meters: &meters, counted: 0, seconds: Vec::new() };
+            let (resources, labs) = tokio::join!(measure(plan, &mut content, clock), try_join_all(labs));
+            // Late saves are still sent after the run's end.
+            content.read(plan.duration_us() / SECOND);
+            all.content_sent = content.seconds;
             all.resources = Some(resources);
             for lab in labs? {
                 all.lateness_us.extend(lab.lateness_us);
@@ -132,16 +137,36 @@ fn hand_out(plan: &Plan, mut schedule: Schedule, labs: &Shifts, clock: Clock) {
     }
 }
 
+/// The content of saves that this machine's clients have sent.
+struct ContentMeter<'a> {
+    meters: &'a [Arc<Meter>],
+    counted: u64,
+    seconds: Vec<ContentSent>,
+}
+
+impl ContentMeter<'_> {
+    /// Puts what was sent since the last reading down to this second.
+    fn read(&mut self, second: i64) {
+        let total = self.meters.iter().map(|meter| meter.save_content_sent()).sum();
+        let by_clients = total - std::mem::replace(&mut self.counted, total);
+        self.seconds.push(ContentSent { second, by_clients, by_servers: 0 });
+    }
+}
+
 /// What this process uses during the measured run.
-async fn measure(plan: &Plan, meters: &[Arc<Meter>], clock: Clock) -> Resources {
+async fn measure(plan: &Plan, content: &mut ContentMeter<'_>, clock: Clock) -> Resources {
+    let meters = content.meters;
     let name = plan.setup.hosts[plan.setup.me].name.clone();
     let mut total = Resources { name, role: "clients".into(), ..Resources::default() };
     let sum = |read: fn(&Meter) -> u64| meters.iter().map(|meter| read(meter)).sum();
     let usage = || Usage::now(sum(Meter::sent), sum(Meter::connections));
     clock.reach(0).await;
     let mut before = usage();
+    content.read(-1);
     while clock.now() < plan.duration_us() {
-        clock.reach(plan.duration_us().min(clock.now() + SECOND)).await;
+        let second = clock.now() / SECOND;
+        clock.reach(plan.duration_us().min((second + 1) * SECOND)).await;
+        content.read(second);
         let now = usage();
         now.since(std::mem::replace(&mut before, now)).add_to(&mut total);
     }

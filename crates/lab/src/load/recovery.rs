@@ -15,6 +15,7 @@ use keel_proof::{RingId, Role, ServerId};
 use tokio::time::timeout;
 
 use super::new_client;
+use crate::formats::workload::FaultKind;
 use crate::plan::{Plan, Project};
 use crate::wan::at_site;
 
@@ -57,7 +58,9 @@ async fn recover(plan: &Plan, site: usize) -> Vec<String> {
     let operator = Operator::remote(new_client(plan, site).user(plan.setup.administrator()));
     let survey = operator.survey().await;
     let is_lost = |id: ServerId| {
-        let mut lasting = plan.faults.iter().filter(|fault| fault.until.is_none() && !fault.is_passing());
+        let harms_servers = |kind: FaultKind| !kind.is_passing() && kind != FaultKind::Degrade;
+        let mut lasting =
+            plan.faults.iter().filter(|fault| fault.until.is_none() && harms_servers(fault.kind));
         !survey.voting.contains_key(&id) || lasting.any(|fault| fault.takes(id))
     };
     let lost = plan.servers.iter().filter(|seat| seat.role == Role::Primary && is_lost(seat.id));

@@ -35,15 +35,6 @@ impl Binding {
     pub fn holds_at(&self, time: i64) -> bool {
         self.at <= time && self.until.is_none_or(|until| time < until)
     }
-
-    pub fn changes_disk(&self) -> bool {
-        matches!(self.kind, FaultKind::WipeDisk | FaultKind::OldDisk | FaultKind::CorruptDisk)
-    }
-
-    /// Whether it is over as soon as its server has started again.
-    pub fn is_passing(&self) -> bool {
-        self.changes_disk() || self.kind == FaultKind::Restart
-    }
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -142,7 +133,7 @@ impl Binder<'_> {
 
     fn health(&self, server: ServerId, at: i64) -> Health {
         let after = |fault: &Binding| {
-            let mended = fault.is_passing() && fault.at < at;
+            let mended = fault.kind.is_passing() && fault.at < at;
             if fault.holds_at(at) && !mended { Health::Faulty } else { Health::Healed }
         };
         self.bound.iter().filter(|fault| fault.takes(server)).map(after).max().unwrap_or(Health::NeverFaulty)

@@ -228,7 +228,10 @@ impl Iterator for Schedule {
             self.streams[index].step();
             self.files.advance(due);
             if let Some(mut job) = self.draw(index, due) {
-                self.expect(&mut job);
+                // A closed loop may leave the job out, so no other job may count on it.
+                if self.streams[index].traffic.in_flight.is_none() {
+                    self.expect(&mut job);
+                }
                 return Some(job);
             }
         }

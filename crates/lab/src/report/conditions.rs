@@ -6,8 +6,10 @@ use serde::Serialize;
 
 use super::measured::{Measured, milliseconds};
 use super::percentiles::Percentiles;
+use crate::clock::micros;
 use crate::formats::run_info::{BoundFault, LeaderChange, RunInfo};
 use crate::formats::topology::Topology;
+use crate::formats::workload;
 
 /// An echo's p99 may be this late before the bars move.
 const ECHO_GRACE_MS: f64 = 10.0;
@@ -22,6 +24,9 @@ pub(super) struct Conditions {
     pub network: Network,
     pub faults: Vec<BoundFault>,
     pub leader_changes: Vec<LeaderChange>,
+    /// From the servers' start to the warm-up's.
+    pub preload_leader_changes: Vec<LeaderChange>,
+    pub warmup_leader_changes: Vec<LeaderChange>,
     /// How late the load itself began operations.
     pub load_lateness: Option<Percentiles>,
     pub spread: Option<Percentiles>,
@@ -32,10 +37,13 @@ pub(super) struct Conditions {
 #[derive(Serialize)]
 pub(super) struct Network {
     pub wan: String,
+    /// What the workload asked for, which `--wan none` leaves to others.
+    pub table: Option<workload::Network>,
     pub links: Vec<Link>,
     /// Round trips less the topology's.
     pub echo_lateness: Option<Percentiles>,
-    /// How far a bar on a p99 moves.
+    /// How far a bar on a p99 moves. It is 0 on links that are meant to lose or queue packets, where a late
+    /// echo is the workload's own doing.
     pub allowance_ms: f64,
 }
 
@@ -70,6 +78,7 @@ impl Conditions {
             Percentiles::of(info.lateness_us.iter().copied().map(milliseconds))
         };
         let spread = info.spread.iter().filter(|spread| measured.covers(spread.saved_us));
+        let warmup_us = info.workload.as_ref().map_or(0, |workload| micros(workload.warmup_s));
         Self {
             command: info.command.clone(),
             cores: info.cores,
@@ -77,7 +86,9 @@ impl Conditions {
             remarks: info.remarks.clone(),
             network: Network::of(info, topology, measured),
             faults: info.faults.clone(),
-            leader_changes: leader_changes(info, measured),
+            leader_changes: leader_changes(info, |at_us| measured.covers(at_us)),
+            preload_leader_changes: leader_changes(info, |at_us| at_us < -warmup_us),
+            warmup_leader_changes: leader_changes(info, |at_us| (-warmup_us..0).contains(&at_us)),
             load_lateness: lateness,
             spread: Percentiles::of(spread.map(|spread| spread.after_us.map_or(f64::INFINITY, milliseconds))),
             costs: costs(info),
@@ -98,11 +109,11 @@ fn void(info: &RunInfo) -> Vec<String> {
     info.void.iter().cloned().chain(idle).collect()
 }
 
-fn leader_changes(info: &RunInfo, measured: &Measured) -> Vec<LeaderChange> {
+fn leader_changes(info: &RunInfo, is_within: impl Fn(i64) -> bool) -> Vec<LeaderChange> {
     let mut changes = info.leader_changes.clone();
     changes.sort_by_key(|change| (change.ring, change.view, change.at_us));
     changes.dedup_by_key(|change| (change.ring, change.view));
-    changes.retain(|change| measured.covers(change.at_us));
+    changes.retain(|change| is_within(change.at_us));
     changes.sort_by_key(|change| change.at_us);
     changes
 }
@@ -145,10 +156,14 @@ impl Network {
                 measured: Percentiles::of(all)?,
             })
         };
+        let is_shaped = info.workload.as_ref().is_some_and(|load| load.has_loss() || load.has_limits());
         Self {
             wan: info.wan.clone(),
+            table: info.workload.as_ref().map(|workload| workload.network),
             links: round_trips.into_iter().filter_map(link).collect(),
-            allowance_ms: echo_lateness.map_or(0.0, |late| (late.p99 - ECHO_GRACE_MS).max(0.0)),
+            allowance_ms: echo_lateness
+                .filter(|_| !is_shaped)
+                .map_or(0.0, |late| (late.p99 - ECHO_GRACE_MS).max(0.0)),
             echo_lateness,
         }
     }

@@ -4,11 +4,13 @@
 //! wait is `null`.
 
 mod conditions;
+mod content;
 mod measured;
 mod page;
 mod percentiles;
 mod plot;
 mod progress;
+mod recovery;
 mod tables;
 #[cfg(test)]
 mod tests;
@@ -27,8 +29,10 @@ use crate::formats::history::History;
 use crate::formats::run_info::RunInfo;
 use crate::formats::topology::Topology;
 use conditions::Conditions;
+use content::{Copies, Goodput};
 use measured::Measured;
 use progress::{Carried, Second, Stall, Throughput};
+use recovery::Recovery;
 use waits::Waits;
 
 #[derive(Clone, Debug, Default, clap::Args)]
@@ -58,6 +62,10 @@ struct Report {
     promises: Vec<(&'static str, String)>,
     carried: Carried,
     stall: Option<Stall>,
+    goodput: Goodput,
+    copies: Option<Copies>,
+    /// These take no account of the window.
+    recovery: Vec<Recovery>,
     /// By the name of the operation.
     throughput: BTreeMap<String, Throughput>,
     /// The clients' errors, the commonest first.
@@ -106,6 +114,9 @@ impl Report {
             promises: verdict.summary(),
             carried: progress::carried(&measured, &waits, conditions.network.allowance_ms),
             stall: progress::stall(&measured),
+            goodput: Goodput::of(&measured, info),
+            copies: Copies::of(&measured, info),
+            recovery: recovery::of(&Measured::new(history, info, &topology, None, None)?, &info.faults),
             throughput: progress::throughput(&measured),
             errors: progress::errors(&measured),
             seconds: progress::seconds_of(&measured),

@@ -4,6 +4,8 @@ use std::collections::BTreeSet;
 use std::fmt;
 
 use super::Report;
+use super::conditions::Network;
+use super::content::{Rate, Sent};
 use super::percentiles::Percentiles;
 use super::waits::{Figure, Summary, Worst};
 use crate::clock::seconds;
@@ -23,7 +25,7 @@ macro_rules! row {
 }
 
 pub(super) fn of(report: &Report) -> Vec<Table> {
-    let shown = [throughput, waits, streams_of_saves, periods, faults, errors, costs, summary]
+    let shown = [throughput, waits, streams_of_saves, periods, content, faults, errors, costs, summary]
         .map(|table| table(report));
     let details =
         [promises, places, streams, leaders, links].map(|table| Table { is_detail: true, ..table(report) });
@@ -64,11 +66,28 @@ fn summary(report: &Report) -> Table {
     rows.extend(report.stall.iter().map(|stall| {
         row!["stall", format!("{} ms, in project {} from {:.1} s", ms(stall.ms), stall.project, stall.from_s)]
     }));
+    rows.push(row!["goodput", format!("{} MB/s", goodput(&report.goodput.whole))]);
+    rows.extend(report.copies.iter().map(|copies| {
+        let (all, least) = (copies.whole.all, copies.least);
+        row!["copies", format!("{all:.2}, which is {:.2} times the least, {least}", all / least as f64)]
+    }));
+    rows.extend(report.recovery.iter().map(|recovery| {
+        let (fault, after_s, before) = (recovery.fault, recovery.after_s, ms(recovery.before_ms));
+        let when = if after_s.is_finite() { format!("{after_s:.1} s") } else { "never,".into() };
+        row!["recovery", format!("{when} after fault {fault}; the p99 excess was {before} ms before")]
+    }));
     rows.extend(conditions.spread.iter().map(|spread| row!["spread", spread_of(spread)]));
     rows.extend(conditions.load_lateness.iter().map(|late| row!["load ran late", spread_of(late)]));
     if !network.wan.is_empty() {
-        rows.push(row!["leaders replaced", conditions.leader_changes.len()]);
-        rows.push(row!["wide area", network.wan]);
+        let [run, preload, warmup] = [
+            &conditions.leader_changes,
+            &conditions.preload_leader_changes,
+            &conditions.warmup_leader_changes,
+        ]
+        .map(Vec::len);
+        let replaced = format!("{run}; before that, {preload} in the preload and {warmup} in the warm-up");
+        rows.push(row!["leaders replaced", replaced]);
+        rows.push(row!["wide area", wide_area(network)]);
     }
     rows.extend(network.echo_lateness.iter().map(|late| {
         row![
@@ -81,6 +100,47 @@ fn summary(report: &Report) -> Table {
     }
     rows.extend(conditions.remarks.iter().map(|remark| row!["note", remark]));
     table("Summary", &[], rows)
+}
+
+fn wide_area(network: &Network) -> String {
+    let Some(table) = network.table.filter(|table| *table != Default::default()) else {
+        return network.wan.clone();
+    };
+    let limit = |mbit_s: Option<f64>| mbit_s.map_or("unlimited".into(), |rate| format!("{rate} Mbit/s"));
+    format!(
+        "{}; the workload asks for an MTU of {}, {}% lost, primaries {}, sites {}, queues of {} ms",
+        network.wan,
+        table.mtu,
+        table.loss_percent,
+        limit(table.primary_mbit_s),
+        limit(table.site_mbit_s),
+        table.queue_ms
+    )
+}
+
+fn content(report: &Report) -> Table {
+    let (rates, copies) = (&report.goodput, report.copies.as_ref());
+    let line = |name: String, rate: &Rate, sent: Option<&Sent>| {
+        let sent = sent.map(|sent| [sent.all, sent.by_clients, sent.by_servers]);
+        let mut row = row![name, format!("{:.0}", rate.saves_per_s), goodput(rate)];
+        row.extend([0, 1, 2].map(|at| sent.map_or("-".into(), |sent| format!("{:.2}", sent[at]))));
+        row
+    };
+    let preload = rates.preload.iter().map(|rate| line("preload".into(), rate, None));
+    let periods = rates.each_5_s.iter().map(|(start, rate)| {
+        line(format!("from {start} s"), rate, copies.and_then(|copies| copies.each_5_s.get(start)))
+    });
+    let streams = rates.by_stream.iter().map(|(stream, rate)| line(format!("stream {stream}"), rate, None));
+    let whole = line("all".into(), &rates.whole, copies.map(|copies| &copies.whole));
+    table(
+        "Saves answered, and how often their content was sent",
+        &["", "saves/s", "goodput, MB/s", "copies", "by clients", "by servers"],
+        preload.chain(periods).chain(streams).chain([whole]),
+    )
+}
+
+fn goodput(rate: &Rate) -> String {
+    format!("{:.2}", rate.bytes_per_s / 1e6)
 }
 
 fn promises(report: &Report) -> Table {
@@ -250,7 +310,9 @@ fn costs(report: &Report) -> Table {
 }
 
 fn leaders(report: &Report) -> Table {
-    let changes = report.conditions.leader_changes.iter();
+    let conditions = &report.conditions;
+    let earlier = conditions.preload_leader_changes.iter().chain(&conditions.warmup_leader_changes);
+    let changes = earlier.chain(&conditions.leader_changes);
     let rows = changes.map(|change| {
         row![format!("{:.2} s", seconds(change.at_us)), change.ring, change.view, change.leader]
     });

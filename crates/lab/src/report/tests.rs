@@ -2,7 +2,7 @@
 
 use super::*;
 use crate::formats::history::{Op, Outcome, Record};
-use crate::formats::run_info::{BoundFault, Echo};
+use crate::formats::run_info::{BoundFault, ContentSent, Echo, LeaderChange};
 use crate::formats::workload::{FaultKind, Workload};
 
 /// Saves to a ring in hamburg with f = 1, every 10 ms for 40 s. `wait_ms` is `None` for no answer.
@@ -21,6 +21,7 @@ fn saves(site: &str, wait_ms: impl Fn(i64) -> Option<i64>) -> Vec<u8> {
             end_us: due_us + wait.unwrap_or(30_000) * 1000,
             outcome: if wait.is_some() { Outcome::Ok } else { Outcome::Unknown },
             version: Some(1),
+            size: Some(1000),
             ..Record::default()
         };
         record.write_line(&mut lines).unwrap();
@@ -89,4 +90,60 @@ fn a_late_echo_moves_the_bars_and_an_idle_attack_voids_the_run() {
     assert_eq!(report.conditions.network.allowance_ms, 15.0);
     assert_eq!(report.conditions.void, ["fault 0 (lie) never acted"]);
     assert!(page::of(&report, &tables::of(&report)).contains("The run is void"));
+}
+
+fn info(workload: &str) -> RunInfo {
+    let text = format!("duration_s = 40\nwarmup_s = 5\nfaults_tolerated = 1\n{workload}");
+    let workload = Workload::parse([("test.toml", text.as_str())], &Topology::tidewater()).unwrap();
+    RunInfo { workload: Some(workload), ..RunInfo::default() }
+}
+
+#[test]
+fn a_late_echo_moves_no_bar_on_links_that_lose_or_queue_packets() {
+    let echo = Echo { from: "bergen".into(), to: "hamburg".into(), at_us: 0, round_trip_us: 255_000 };
+    for table in ["network.loss_percent = 1", "network.site_mbit_s = 10"] {
+        let info = RunInfo { echoes: vec![echo.clone()], ..info(table) };
+        assert_eq!(report(&saves("hamburg", |_| Some(70)), &info, None).conditions.network.allowance_ms, 0.0);
+    }
+}
+
+#[test]
+fn goodput_counts_a_save_when_it_is_answered() {
+    let lines = saves("hamburg", |due| (due < 20_000).then_some(5000));
+    let goodput = report(&lines, &info(""), None).goodput;
+    assert_eq!((goodput.whole.saves_per_s, goodput.whole.bytes_per_s), (50.0, 50_000.0));
+    assert_eq!([0, 5, 20, 25].map(|start| goodput.each_5_s[&start].bytes_per_s), [0.0, 1e5, 1e5, 0.0]);
+}
+
+#[test]
+fn copies_include_what_is_sent_after_the_end_and_not_the_warm_up() {
+    let sent = |second| ContentSent { second, by_clients: 100_000, by_servers: 300_000 };
+    let info = RunInfo { content_sent: (-5..50).map(sent).collect(), ..info("") };
+    let copies = report(&saves("hamburg", |_| Some(70)), &info, None).copies.unwrap();
+    assert_eq!((copies.least, copies.whole.all, copies.whole.by_clients), (4, 5.0, 1.25));
+    assert!(copies.each_5_s.values().all(|period| period.all == 4.0));
+}
+
+#[test]
+fn recovery_ends_where_five_quick_seconds_begin() {
+    let after_s = |slow_until_ms, until_us| {
+        let lines =
+            saves("hamburg", |due| Some(if (20_000..slow_until_ms).contains(&due) { 75 } else { 70 }));
+        let faults = vec![BoundFault { until_us, ..fault(FaultKind::Pause, "bergen") }];
+        report(&lines, &RunInfo { faults, ..info("") }, None).recovery.first().map(|each| each.after_s)
+    };
+    assert_eq!(after_s(22_000, Some(22_000_000)), Some(0.0));
+    assert_eq!(after_s(29_500, Some(22_000_000)), Some(7.5));
+    assert_eq!(after_s(36_000, Some(22_000_000)), Some(f64::INFINITY));
+    assert_eq!(after_s(22_000, None), None);
+}
+
+#[test]
+fn leaders_replaced_before_the_run_are_counted_apart() {
+    let change = |(view, at_us)| LeaderChange { at_us, ring: 1, epoch: 0, view, leader: String::new() };
+    let changes = [(1, -9_000_000), (2, -8_000_000), (2, -7_900_000), (3, -1_000_000), (4, 1)];
+    let info = RunInfo { leader_changes: changes.map(change).into(), ..info("") };
+    let told = report(&saves("hamburg", |_| Some(70)), &info, None).conditions;
+    let phases = [told.preload_leader_changes, told.warmup_leader_changes, told.leader_changes];
+    assert_eq!(phases.map(|changes| changes.len()), [2, 1, 1]);
 }

@@ -50,6 +50,10 @@ impl Bench {
         RunInfo::read_all(&[self.path(out)]).unwrap()
     }
 
+    pub fn report(&self, out: &str) -> Value {
+        serde_json::from_str(&lines(&self.path(out).join("report.json"))).unwrap()
+    }
+
     /// As an outside checker would read it.
     pub fn history(&self, out: &str) -> Vec<Value> {
         let files = self.path(out).read_dir().unwrap().map(|entry| entry.unwrap().path());

@@ -65,6 +65,30 @@ fn every_operation_is_recorded_and_audited_and_can_be_audited_again() {
 }
 
 #[test]
+fn every_copy_of_small_and_large_content_is_counted() {
+    for size in [4096, 300_000] {
+        let stream = format!("{{ op = 'create', per_s = 10, from_s = 1, size = {{ median = {size} }} }}");
+        let bench = Bench::new(&format!("traffic = [{stream}]"));
+        succeed(&mut bench.run("run"));
+        let copies = &bench.report("run")["copies"];
+        assert!(copies["by_clients"].as_f64().unwrap() >= 1.0, "{copies}");
+        // A certificate needs three members, and the fourth may still be waiting for its copy.
+        assert!(copies["all"].as_f64().unwrap() >= 3.0, "{copies}");
+    }
+}
+
+#[test]
+fn a_closed_stream_has_no_more_open_than_it_may() {
+    let bench = Bench::new("traffic = [{ op = 'create', per_s = 2000, users = 1, in_flight = 3 }]");
+    succeed(&mut bench.run("run"));
+    let history = bench.history("run");
+    let span = |line: &Value| line["start_us"].as_i64().unwrap()..line["end_us"].as_i64().unwrap();
+    let spans: Vec<_> = history.iter().filter(|line| line["stream"] == 0).map(span).collect();
+    let open_at = |time| spans.iter().filter(|span| span.contains(&time)).count();
+    assert_eq!(spans.iter().map(|span| open_at(span.start)).max(), Some(3));
+}
+
+#[test]
 fn faults_are_carried_out_and_break_no_promise() {
     let bench = Bench::new(&format!(
         "{SAVES_AND_READS}

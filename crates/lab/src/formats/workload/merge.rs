@@ -87,6 +87,15 @@ mod tests {
     fn an_error_names_the_file_the_key_and_the_reason() {
         for (text, expected) in [
             ("[cluster]\nsing_ms = 1", "a.toml: cluster.sing_ms: unknown field"),
+            ("[network]\nloss_percent = 101", "a.toml: network.loss_percent: must be from 0 to 100"),
+            (
+                "fault = [{ at_s = 1, do = 'degrade', target = { site = 'tokyo' } }]",
+                "a.toml: fault[0].do: needs loss_percent, mbit_s or both",
+            ),
+            (
+                "fault = [{ at_s = 1, do = 'degrade', mbit_s = 5, target = { role = 'leader' } }]",
+                "a.toml: fault[0].target: must be a site alone",
+            ),
             ("users = 'many'", "a.toml: users: invalid type"),
             ("faults_tolerated = 3", "a.toml: faults_tolerated: needs 10 sites"),
             ("[[traffic]]\nop = 'sav'\nper_s = 1", "a.toml: traffic[0].op: unknown variant"),

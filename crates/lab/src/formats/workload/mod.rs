@@ -31,6 +31,7 @@ pub struct Workload {
     /// A site's secondaries start with no content, and together hold this share of the preloaded bytes.
     pub cache_share: Option<f64>,
     pub cluster: Cluster,
+    pub network: Network,
     pub preload: Preload,
     pub traffic: Vec<Traffic>,
     #[serde(rename = "fault")]
@@ -47,6 +48,22 @@ pub struct Cluster {
     pub sign_ms: f64,
     pub sync_ms: f64,
     pub delay_scale: f64,
+}
+
+/// By default, links lose nothing and have no limit.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields, default)]
+pub struct Network {
+    /// The largest IP packet, in bytes.
+    pub mtu: u16,
+    /// Of the packets between sites, each way.
+    pub loss_percent: f64,
+    /// Each primary's own link, each way, for all of its traffic.
+    pub primary_mbit_s: Option<f64>,
+    /// Each site's link to the other sites, each way.
+    pub site_mbit_s: Option<f64>,
+    /// How much each limited link queues before it drops packets.
+    pub queue_ms: f64,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -85,6 +102,8 @@ pub struct Traffic {
     /// Only the busiest project whose home is at this site.
     pub project_at: Option<String>,
     pub users: Option<u32>,
+    /// Closes the loop: an operation that finds this many of the stream's open in its lab is left out.
+    pub in_flight: Option<u32>,
     #[serde(default)]
     pub recent: f64,
     #[serde(default)]
@@ -103,6 +122,9 @@ pub struct Fault {
     pub target: Target,
     /// Without it, a slow leader searches for the longest delay that does not get it deposed.
     pub delay_ms: Option<f64>,
+    /// For `degrade`: the loss and the rate of the site's link, each way.
+    pub loss_percent: Option<f64>,
+    pub mbit_s: Option<f64>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -115,6 +137,7 @@ pub enum FaultKind {
     OldDisk,
     CorruptDisk,
     Restart,
+    Degrade,
     Silent,
     Lie,
     Equivocate,
@@ -160,6 +183,7 @@ impl Default for Workload {
             max_stale_s: 5.0,
             cache_share: None,
             cluster: Cluster::default(),
+            network: Network::default(),
             preload: Preload::default(),
             traffic: Vec::new(),
             faults: Vec::new(),
@@ -180,13 +204,42 @@ impl Default for Cluster {
     }
 }
 
+impl Default for Network {
+    fn default() -> Self {
+        Self { mtu: 1500, loss_percent: 0.0, primary_mbit_s: None, site_mbit_s: None, queue_ms: 100.0 }
+    }
+}
+
 impl Default for Size {
     fn default() -> Self {
         Self { median: 4096, sigma: 0.0, max: 1 << 40 }
     }
 }
 
+impl Workload {
+    /// Whether any link loses packets at any time.
+    pub fn has_loss(&self) -> bool {
+        let degraded = self.faults.iter().filter_map(|fault| fault.loss_percent);
+        degraded.chain([self.network.loss_percent]).any(|percent| percent > 0.0)
+    }
+
+    /// Whether any link has a limited rate at any time.
+    pub fn has_limits(&self) -> bool {
+        self.network.primary_mbit_s.or(self.network.site_mbit_s).is_some()
+            || self.faults.iter().any(|fault| fault.mbit_s.is_some())
+    }
+}
+
 impl FaultKind {
+    pub fn changes_disk(self) -> bool {
+        matches!(self, Self::WipeDisk | Self::OldDisk | Self::CorruptDisk)
+    }
+
+    /// Whether the fault is over as soon as its server has started again.
+    pub fn is_passing(self) -> bool {
+        self.changes_disk() || self == Self::Restart
+    }
+
     /// Whether an adversary inside the server carries it out.
     pub fn is_attack(self) -> bool {
         self >= Self::Silent

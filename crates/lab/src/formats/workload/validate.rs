@@ -1,6 +1,6 @@
 //! The values that a workload may hold.
 
-use super::{Fault, FaultKind, Size, Traffic, Workload};
+use super::{Fault, FaultKind, Network, Size, Traffic, Workload};
 use crate::formats::document::{Flaw, require};
 use crate::formats::topology::Topology;
 
@@ -29,6 +29,7 @@ impl Workload {
         }
         let weightless = |name| self.site_weights.get(name) == Some(&0.0);
         require(!topology.sites.iter().all(weightless), "site_weights", "leaves no site with traffic")?;
+        self.network.check().map_err(within("network".into()))?;
         self.preload.size.check().map_err(within("preload".into()))
     }
 
@@ -41,6 +42,16 @@ impl Workload {
             fault.check(topology).map_err(within(format!("fault[{index}]")))?;
         }
         Ok(())
+    }
+}
+
+impl Network {
+    fn check(&self) -> Result<(), Flaw> {
+        require(self.mtu >= 576, "mtu", "must be at least 576")?;
+        percentage(self.loss_percent, "loss_percent")?;
+        rate(self.primary_mbit_s, "primary_mbit_s")?;
+        rate(self.site_mbit_s, "site_mbit_s")?;
+        positive(self.queue_ms, "queue_ms")
     }
 }
 
@@ -58,6 +69,7 @@ impl Traffic {
         require(!update || self.own == 0.0, "own", "is for reads only")?;
         require(update || self.lost_reply == 0.0, "lost_reply", "is for updates only")?;
         require(self.users != Some(0), "users", "must be above 0")?;
+        require(self.in_flight != Some(0), "in_flight", "must be above 0")?;
         site(self.project_at.as_ref(), "project_at", topology)?;
         if let Some(name) = &self.project_at {
             let is_home = topology.sites.iter().take(projects as usize).any(|site| site == name);
@@ -75,6 +87,7 @@ impl Fault {
         require(target.site.is_some() || target.role.is_some(), "target", "needs a site or a role")?;
         require(target.count != Some(0), "target.count", "must be above 0")?;
         site(target.site.as_ref(), "target.site", topology)?;
+        self.check_degrade()?;
         let delays = matches!(self.kind, FaultKind::SlowLeader | FaultKind::SlowFeed | FaultKind::SlowRelay);
         require(
             delays || self.delay_ms.is_none(),
@@ -82,6 +95,18 @@ impl Fault {
             "is for slow_leader, slow_feed and slow_relay only",
         )?;
         not_negative(self.delay_ms.unwrap_or_default(), "delay_ms")
+    }
+
+    fn check_degrade(&self) -> Result<(), Flaw> {
+        if self.kind != FaultKind::Degrade {
+            require(self.loss_percent.is_none(), "loss_percent", "is for degrade only")?;
+            return require(self.mbit_s.is_none(), "mbit_s", "is for degrade only");
+        }
+        let is_whole_site = self.target.role.is_none() && self.target.count.is_none();
+        require(is_whole_site, "target", "must be a site alone, since degrade acts on a site's link")?;
+        require(self.loss_percent.or(self.mbit_s).is_some(), "do", "needs loss_percent, mbit_s or both")?;
+        percentage(self.loss_percent.unwrap_or_default(), "loss_percent")?;
+        rate(self.mbit_s, "mbit_s")
     }
 }
 
@@ -115,6 +140,14 @@ fn positive(value: f64, key: &str) -> Result<(), Flaw> {
 
 fn not_negative(value: f64, key: &str) -> Result<(), Flaw> {
     require(value.is_finite() && value >= 0.0, key, "must be 0 or more")
+}
+
+fn rate(mbit_s: Option<f64>, key: &str) -> Result<(), Flaw> {
+    require(mbit_s.is_none_or(|rate| rate.is_finite() && rate >= 0.001), key, "must be 0.001 or more")
+}
+
+fn percentage(value: f64, key: &str) -> Result<(), Flaw> {
+    require((0.0..=100.0).contains(&value), key, "must be from 0 to 100")
 }
 
 fn share(value: f64, key: &str) -> Result<(), Flaw> {
