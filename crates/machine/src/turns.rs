@@ -1,46 +1,61 @@
-//! A queue in which senders take turns, so that one who floods it delays only itself.
+//! A fair queue: senders share it by the cost of their items, so a sender who floods it delays only itself.
+//!
+//! This is self-clocked fair queueing. Each sender's next item has a virtual finish time, and the earliest goes first.
 
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, VecDeque};
 
 /// Each sender's items leave in the order in which they came.
 pub struct Turns<Sender, Item> {
-    /// None is empty.
-    lines: BTreeMap<Sender, VecDeque<Item>>,
-    /// Those who have a line, next first.
-    order: VecDeque<Sender>,
+    /// Each item with its cost. No line is empty.
+    lines: BTreeMap<Sender, VecDeque<(Item, usize)>>,
+    /// The senders that have a line, by the virtual finish time of their next item and then by seniority.
+    order: BTreeMap<(u64, u64), Sender>,
+    /// The finish time of the last item that left.
+    clock: u64,
+    scheduled: u64,
     len: usize,
 }
 
 impl<Sender, Item> Default for Turns<Sender, Item> {
     fn default() -> Self {
-        Self { lines: BTreeMap::new(), order: VecDeque::new(), len: 0 }
+        Self { lines: BTreeMap::new(), order: BTreeMap::new(), clock: 0, scheduled: 0, len: 0 }
     }
 }
 
 impl<Sender: Copy + Ord, Item> Turns<Sender, Item> {
+    /// For a queue whose items all cost the same. The senders then simply take turns.
     pub fn push(&mut self, sender: Sender, item: Item) {
+        self.push_costing(sender, item, 1);
+    }
+
+    pub fn push_costing(&mut self, sender: Sender, item: Item, cost: usize) {
         let line = self.lines.entry(sender).or_default();
-        if line.is_empty() {
-            self.order.push_back(sender);
+        line.push_back((item, cost));
+        if line.len() == 1 {
+            self.schedule(sender, cost);
         }
-        line.push_back(item);
         self.len += 1;
     }
 
     pub fn pop(&mut self) -> Option<(Sender, Item)> {
-        let sender = self.order.pop_front()?;
+        let ((finish, _), sender) = self.order.pop_first()?;
         let Entry::Occupied(mut line) = self.lines.entry(sender) else {
-            unreachable!("only those who have a line have a turn")
+            unreachable!("only a sender that has a line is scheduled")
         };
-        let item = line.get_mut().pop_front().expect("no line is empty");
-        if line.get().is_empty() {
-            line.remove();
-        } else {
-            self.order.push_back(sender);
+        let (item, _) = line.get_mut().pop_front().expect("no line is empty");
+        self.clock = finish;
+        match line.get().front() {
+            Some(&(_, cost)) => self.schedule(sender, cost),
+            None => drop(line.remove()),
         }
         self.len -= 1;
         Some((sender, item))
+    }
+
+    fn schedule(&mut self, sender: Sender, cost: usize) {
+        self.scheduled += 1;
+        self.order.insert((self.clock + cost as u64, self.scheduled), sender);
     }
 
     pub fn len(&self) -> usize {
@@ -74,5 +89,14 @@ mod tests {
         let order: Vec<_> = std::iter::from_fn(|| turns.pop()).collect();
         assert_eq!(order, [('a', 0), ('b', 9), ('a', 1), ('a', 2)]);
         assert!(turns.is_empty() && turns.senders() == 0);
+    }
+
+    #[test]
+    fn a_costly_item_waits_for_as_many_cheap_ones_as_it_is_worth() {
+        let mut turns = Turns::default();
+        (0..2).for_each(|_| turns.push_costing('a', (), 30));
+        (0..7).for_each(|_| turns.push_costing('b', (), 10));
+        let order = String::from_iter(std::iter::from_fn(|| turns.pop()).map(|(sender, ())| sender));
+        assert_eq!(order, "bbabbbabb");
     }
 }

@@ -22,7 +22,7 @@ use crate::step::{Shared, Step, keys_from};
 const TICK: Duration = Duration::from_millis(50);
 
 /// A tick or a sync this late starts the leaders' clocks afresh. Less only adds to the drag.
-pub(crate) const OWN_STALL: Duration = Duration::from_millis(200);
+const OWN_STALL: Duration = Duration::from_millis(200);
 
 /// After stepping down, for the requests that came to us to be forwarded and answered.
 const LINGER: Duration = Duration::from_millis(700);

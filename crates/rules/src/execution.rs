@@ -14,10 +14,13 @@ use keel_proof::{Batch, Block, Committee, Entry, Head, Invalid, Op, Outcome, Pro
 use keel_proof::{Ledger, RequestId, RequestKey, Right, Time, View};
 
 use crate::admit::encoded_size;
-use crate::{Error, Executed, Rules};
+use crate::{ENTRY_WEIGHT, Error, Executed, Rules, weight};
 
 /// Outcomes are forgotten this often, in microseconds, so that most batches hash nothing for it.
 const FORGET_EVERY: u64 = 1_000_000;
+
+/// A batch of costly entries takes no longer to execute than the largest batch of saves.
+const BATCH_WEIGHT: usize = BATCH_ENTRIES * ENTRY_WEIGHT + BATCH_BYTES;
 
 pub(crate) struct Execution {
     pub(crate) rules: Rules,
@@ -34,6 +37,7 @@ pub(crate) struct Execution {
     parent: Head,
     outcomes: Vec<(RequestKey, Outcome)>,
     bytes: usize,
+    weight: usize,
 }
 
 /// Why an operation stopped short.
@@ -107,6 +111,7 @@ impl Execution {
             parent: parent.clone(),
             outcomes: Vec::new(),
             bytes: 0,
+            weight: 0,
         })
     }
 
@@ -114,6 +119,7 @@ impl Execution {
     pub(crate) fn is_closed(&self) -> bool {
         !self.successors.is_empty()
             || self.outcomes.len() >= BATCH_ENTRIES
+            || self.weight >= BATCH_WEIGHT
             || self.bytes + ENTRY_BYTES + INLINE_BYTES as usize > BATCH_BYTES
     }
 
@@ -133,9 +139,18 @@ impl Execution {
         };
         self.state.set_outcome(&key, outcome)?;
         self.outcomes.push((key, outcome));
+        self.weight += weight(entry);
         self.bytes +=
             encoded_size(entry) + request.inline_content().map_or(0, |content| content.size as usize);
         Ok(outcome)
+    }
+
+    /// A dry run of one request.
+    pub(crate) fn has_effect(mut self, request: &Request) -> bool {
+        if self.operate(request.id(), request).is_err() || self.write_ledgers().is_err() {
+            return false;
+        }
+        !self.successors.is_empty() || self.state.finish().is_ok_and(|state| state.root() != self.parent.root)
     }
 
     fn operate(&mut self, id: RequestId, request: &Request) -> Step<Outcome> {

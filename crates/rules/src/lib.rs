@@ -21,6 +21,7 @@ mod settings;
 mod sharing;
 mod split;
 mod sweep;
+mod weight;
 
 use std::sync::Arc;
 
@@ -31,6 +32,7 @@ use keel_proof::{Outcome, RequestKey, RingId, Time, Verifier, View};
 
 pub use draft::Draft;
 use execution::Execution;
+pub use weight::{ENTRY_WEIGHT, weight};
 
 /// A head, with the state that it names.
 #[derive(Clone)]
@@ -92,6 +94,12 @@ impl Rules {
     pub fn draft(&self, parent: &Head, state: &State, view: View, time: Time) -> Draft {
         let execution = Execution::begin(self, parent, state, view, time.max(parent.time));
         Draft::new(execution.expect("a leader builds only on a head that can be extended"))
+    }
+
+    /// Whether this admitted entry would change anything but the outcomes, if it were all of the block after `parent`.
+    pub fn has_effect(&self, parent: &Head, state: &State, entry: &Entry, time: Time) -> bool {
+        let execution = Execution::begin(self, parent, state, View(0), time.max(parent.time));
+        execution.is_ok_and(|execution| execution.has_effect(&entry.signed.request))
     }
 
     /// Executes a proposed block, checking every entry and that it ends in exactly its head.

@@ -10,10 +10,10 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use keel_machine::Instant;
-use keel_proof::{Block, Entry};
+use keel_proof::Block;
 
 use super::Seat;
-use super::flight::{ENTRY_WEIGHT, LEAST_WINDOW};
+use super::flight::LEAST_WINDOW;
 use crate::step::Step;
 
 /// A leader says that it is busy for this long after its queue was last long.
@@ -29,8 +29,7 @@ pub(super) struct Crowd {
 
 impl Crowd {
     pub fn count(&mut self, now: Instant, block: &Block) {
-        let content = |entry: &Entry| entry.signed.request.inline_content().map_or(0, |it| it.size as usize);
-        let weight: usize = block.batch.entries.iter().map(|entry| ENTRY_WEIGHT + content(entry)).sum();
+        let weight: usize = block.batch.entries.iter().map(keel_rules::weight).sum();
         self.blocks.extend((weight > 0).then_some((now, weight)));
         self.weight += weight;
         while let Some((_, oldest)) =

@@ -71,6 +71,10 @@ impl Seat {
             && let Some((hash, orphan)) = self.orphans.take_ready()
         {
             work += 1 + orphan.parcel.block.batch.entries.len();
+            // A leader that has sent one invalid block could keep us busy with more.
+            if orphan.origin == Origin::Proposed && self.watch.cheated {
+                continue;
+            }
             let vouched = orphan.origin == Origin::Vouched;
             if !vouched && self.chain.weight_on_trust(self.term.view()) > TRUST_WEIGHT {
                 continue;

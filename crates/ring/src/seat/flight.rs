@@ -10,9 +10,6 @@ use std::time::Duration;
 use keel_machine::Instant;
 use keel_proof::Height;
 
-/// What an entry counts for beside its content, in bytes: about what its signature and execution cost.
-pub(super) const ENTRY_WEIGHT: usize = 8 * 1024;
-
 pub(super) const LEAST_WINDOW: usize = 3 * 1024 * 1024;
 const MOST_WINDOW: usize = 128 * 1024 * 1024;
 
@@ -92,6 +89,8 @@ impl Flight {
 
 #[cfg(test)]
 mod tests {
+    use keel_rules::ENTRY_WEIGHT;
+
     use super::*;
 
     /// Fills the window, and has all of it certified `ms` later.

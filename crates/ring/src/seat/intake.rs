@@ -5,14 +5,14 @@
 
 use std::time::Duration;
 
-use keel_machine::{Context, Link};
-use keel_proof::catalog::Record;
+use keel_machine::Link;
 use keel_proof::limits::{CLOCK_TOLERANCE, REQUEST_LIFETIME};
-use keel_proof::{Command, Hash, Invalid, Op, Request, RequestKey, Right, RingId, ServerId, VersionNumber};
+use keel_proof::{Entry, Hash, Invalid, Request, RequestKey, Right, ServerId};
 use keel_wire::reply::{Declined, Reply};
 use keel_wire::ring::{Asker, Update};
 
 use super::Seat;
+use super::pool::Account;
 use super::waiters::Waiter;
 use crate::step::Step;
 
@@ -99,29 +99,28 @@ impl Seat {
         update: Update,
         vouched: bool,
     ) -> Result<(), Declined> {
-        let author = update.entry.signed.request.author;
         match self.pool.get(&request) {
             Some(pending) if pending.update.entry.receipts == update.entry.receipts => return Ok(()),
             Some(_) if self.is_still_owed(step, &request) => return Ok(()),
             _ => {}
         }
         let following = self.term.leader() != self.me;
-        let guaranteed = if following { self.pool.would_guarantee(&author) } else { vouched };
+        self.check_update(step, &update)
+            .map_err(|why| Declined::Invalid(self.term.committee.epoch, why.to_string()))?;
+        let account = self.account_of(step, &update.entry);
+        let guaranteed = if following { self.pool.would_guarantee(&account) } else { vouched };
         let excess = following && !guaranteed && self.turns_copies_away(step);
-        let stranger = !self.is_entitled(step, &update.entry.signed.request);
         if !following && self.pool.has_a_long_queue() {
             self.crowd.queued(step.instant());
         }
-        if excess || !self.pool.has_room(&author, stranger, guaranteed) {
+        if excess || !self.pool.has_room(&account, guaranteed) {
             return Err(Declined::Busy);
         }
-        self.check_update(step, &update)
-            .map_err(|why| Declined::Invalid(self.term.committee.epoch, why.to_string()))?;
         if !following && !update.content.is_empty() && step.context.disk.nearly_full() {
             return Err(Declined::Full);
         }
         self.pool.remove(&request);
-        self.pool.insert(request, update, stranger);
+        self.pool.insert(request, update, account);
         if following {
             self.forward(step, request)
         } else {
@@ -144,31 +143,17 @@ impl Seat {
         }
     }
 
-    /// Whether the author has a share of the ring's time. Execution alone decides what it may do.
+    /// Whose share of the ring's time a valid request uses. Execution alone decides what the request may do.
     ///
-    /// Anyone can copy the administrators' old orders, and wrap them under any number of keys.
-    fn is_entitled(&self, step: &Step, Request { cluster, author, key, op, .. }: &Request) -> bool {
-        let (Context { verifier, directory, .. }, state) = (step.context, &self.chain.last().state);
-        match op {
-            Op::Rekey { .. } | Op::Split(_) | Op::NextKeys(_) => {
-                self.term.committee.members.iter().any(|member| member.identity == *author)
-            }
-            Op::Join { mandate, .. } => {
-                mandate.seating().is_some_and(|it| it.joiners().any(|joiner| joiner.identity == *author))
-                    && verifier.mandate(*cluster, self.term.committee.appointment, mandate).is_ok()
-            }
-            Op::Order(order) => {
-                let Command::Publish(records) = &order.command else { return false };
-                let is_due = |(replaces, record): &(VersionNumber, Record)| {
-                    let latest = state.latest(&record.key());
-                    latest.is_ok_and(|latest| latest.map(|it| it.number).unwrap_or_default() == *replaces)
-                };
-                self.ring() == RingId::CATALOG
-                    && verifier.order(*cluster, &directory.administrators, order).is_ok()
-                    && records.first().is_some_and(is_due)
-            }
-            _ => state.right(key.project, author).is_ok_and(|right| right >= Some(Right::Write)),
-        }
+    /// Anyone may carry a revocation, an order or an enrolment to a ring, under any key. Such a request has a share
+    /// of its own for as long as it would change something, so that no flood of useless requests can crowd it out.
+    fn account_of(&self, step: &Step, entry: &Entry) -> Account {
+        let (Request { author, key, .. }, last) = (&entry.signed.request, self.chain.last());
+        let has_a_share =
+            last.state.right(key.project, author).is_ok_and(|right| right >= Some(Right::Write))
+                || self.term.committee.members.iter().any(|member| member.identity == *author)
+                || self.rules(step).has_effect(&last.head, &last.state, entry, step.now.time);
+        if has_a_share { Account::User(*author) } else { Account::Strangers }
     }
 
     /// Whether a leader is obliged to take this request, wherever its clock stands within the tolerance.
@@ -186,7 +171,7 @@ impl Seat {
         if !tip.is_some_and(|tip| matches!(tip.state.outcome(&request), Ok(Some(_)))) {
             self.send(step, self.term.leader(), pending.forward());
         }
-        if !pending.stranger {
+        if pending.guaranteed || pending.account != Account::Strangers {
             self.pool.timed(pending.guaranteed).push_back((step.instant(), request));
         }
     }

@@ -90,6 +90,10 @@ impl Peers {
         self.heard.get(&server)?.fit.map(|(_, last)| last)
     }
 
+    pub fn was_fit_within(&self, now: Instant, server: ServerId, period: Duration) -> bool {
+        self.last_fit(server).is_some_and(|last| now.since(last) <= period)
+    }
+
     /// For how long it has been fit, if it is now.
     pub fn fit_for(&self, now: Instant, server: ServerId) -> Option<Duration> {
         let (first, last) = self.heard.get(&server)?.fit?;

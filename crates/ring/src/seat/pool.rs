@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use keel_machine::{Instant, Turns};
 use keel_proof::{PublicKey, RequestKey, ServerId, Time};
+use keel_rules::weight;
 use keel_wire::ring::{ToMember, Update};
 
 const POOL_BYTES: usize = 96 * 1024 * 1024;
@@ -22,16 +23,28 @@ const QUEUE: usize = 512;
 const GUARANTEED_EACH: usize = 2;
 const GUARANTEED: usize = 64;
 
+/// No more are guaranteed while the guaranteed requests weigh this much, since they need no room in flight.
+const GUARANTEED_WEIGHT: usize = 1024 * 1024;
+
 /// The leader takes guaranteed requests first, up to this many from each member, which may be lying. One that
 /// has a certificate before the leader does may already be sending the next.
 const HURRIED_EACH: usize = 2 * GUARANTEED;
 
-/// Requests from those with no right to write, which are owed a certified refusal and no more.
+/// Requests that can only be refused, beyond those that are guaranteed.
 const STRANGERS: usize = 128;
+
+/// Whose share of the ring a request uses.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Account {
+    User(PublicKey),
+    /// All who have no rights here and whose requests change nothing. Keys are free, so they have one share together.
+    Strangers,
+}
 
 pub(super) struct Pending {
     pub update: Update,
-    pub stranger: bool,
+    pub account: Account,
+    pub weight: usize,
     /// It came within its user's guaranteed share.
     pub guaranteed: bool,
     /// It waits for us to propose it.
@@ -43,12 +56,13 @@ pub(super) struct Pending {
 pub(super) struct Pool {
     requests: BTreeMap<RequestKey, Pending>,
     /// Only these count against a share, or a user who always has a few waiting would be guaranteed none.
-    guaranteed_to: BTreeMap<PublicKey, usize>,
+    guaranteed_to: BTreeMap<Account, usize>,
     bytes: usize,
     strangers: usize,
     guaranteed: usize,
+    guaranteed_weight: usize,
     /// For the leader: what waits to be proposed.
-    queue: Turns<PublicKey, RequestKey>,
+    queue: Turns<Account, RequestKey>,
     urgent: VecDeque<RequestKey>,
     hurried: BTreeMap<ServerId, usize>,
     /// For the others: requests still to be forwarded, those on which the leader's clock runs, and those that
@@ -61,10 +75,6 @@ pub(super) struct Pool {
 impl Pending {
     pub fn forward(&self) -> ToMember {
         ToMember::Forward { update: self.update.clone(), guaranteed: self.guaranteed }
-    }
-
-    fn author(&self) -> PublicKey {
-        self.update.entry.signed.request.author
     }
 
     fn bytes(&self) -> usize {
@@ -83,52 +93,56 @@ impl Pool {
         self.requests.keys().copied().collect()
     }
 
-    fn guaranteed_to(&self, user: &PublicKey) -> usize {
-        self.guaranteed_to.get(user).copied().unwrap_or(0)
+    fn guaranteed_to(&self, account: &Account) -> usize {
+        self.guaranteed_to.get(account).copied().unwrap_or(0)
     }
 
-    pub fn would_guarantee(&self, user: &PublicKey) -> bool {
-        self.guaranteed_to(user) < GUARANTEED_EACH && self.guaranteed < GUARANTEED
+    pub fn would_guarantee(&self, account: &Account) -> bool {
+        self.guaranteed_to(account) < GUARANTEED_EACH
+            && self.guaranteed < GUARANTEED
+            && self.guaranteed_weight < GUARANTEED_WEIGHT
     }
 
-    pub fn has_room(&self, user: &PublicKey, stranger: bool, guaranteed: bool) -> bool {
-        if stranger {
-            return self.strangers < STRANGERS && self.bytes < POOL_BYTES / 2;
-        }
+    pub fn has_room(&self, account: &Account, guaranteed: bool) -> bool {
         if guaranteed {
             return self.bytes < POOL_BYTES;
         }
+        if *account == Account::Strangers {
+            return self.strangers < STRANGERS && self.bytes < POOL_BYTES / 2;
+        }
         let share = QUEUE / (2 * self.queue.senders().max(1));
-        let within_share = self.queue.len() < 2 * QUEUE && self.queue.len_of(user) <= share;
+        let within_share = self.queue.len() < 2 * QUEUE && self.queue.len_of(account) <= share;
         (self.queue.len() < QUEUE || within_share) && self.bytes < POOL_BYTES * 3 / 4
     }
 
-    pub fn insert(&mut self, request: RequestKey, update: Update, stranger: bool) {
-        let guaranteed = !stranger && self.would_guarantee(&update.entry.signed.request.author);
-        let pending = Pending { update, stranger, guaranteed, queued: false, hurried_by: None };
+    pub fn insert(&mut self, request: RequestKey, update: Update, account: Account) {
+        let (guaranteed, weight) = (self.would_guarantee(&account), weight(&update.entry));
+        let pending = Pending { update, account, weight, guaranteed, queued: false, hurried_by: None };
         if guaranteed {
-            *self.guaranteed_to.entry(pending.author()).or_default() += 1;
+            *self.guaranteed_to.entry(account).or_default() += 1;
+            self.guaranteed += 1;
+            self.guaranteed_weight += weight;
         }
         self.bytes += pending.bytes();
-        self.strangers += usize::from(stranger);
-        self.guaranteed += usize::from(guaranteed);
+        self.strangers += usize::from(account == Account::Strangers);
         assert!(self.requests.insert(request, pending).is_none(), "a request is pooled once");
     }
 
     pub fn remove(&mut self, request: &RequestKey) {
         let Some(pending) = self.requests.remove(request) else { return };
         self.bytes -= pending.bytes();
-        self.strangers -= usize::from(pending.stranger);
-        self.guaranteed -= usize::from(pending.guaranteed);
+        self.strangers -= usize::from(pending.account == Account::Strangers);
         if let Some(hurried) = pending.hurried_by.and_then(|server| self.hurried.get_mut(&server)) {
             *hurried -= 1;
         }
-        let author = pending.author();
-        match self.guaranteed_to(&author) {
-            _ if !pending.guaranteed => None,
-            1 => self.guaranteed_to.remove(&author),
-            held => self.guaranteed_to.insert(author, held - 1),
-        };
+        if pending.guaranteed {
+            self.guaranteed -= 1;
+            self.guaranteed_weight -= pending.weight;
+            match self.guaranteed_to(&pending.account) {
+                1 => self.guaranteed_to.remove(&pending.account),
+                held => self.guaranteed_to.insert(pending.account, held - 1),
+            };
+        }
     }
 
     pub fn drop_expired(&mut self, time: Time) {
@@ -142,7 +156,7 @@ impl Pool {
     pub fn enqueue(&mut self, request: RequestKey) {
         let pending = self.requests.get_mut(&request).expect("only a pooled request is queued");
         pending.queued = true;
-        self.queue.push(pending.author(), request);
+        self.queue.push_costing(pending.account, request, pending.weight);
     }
 
     /// Moves a request ahead of the queue, because a member is timing us on it.

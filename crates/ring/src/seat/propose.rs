@@ -8,10 +8,10 @@ use std::time::Duration;
 use keel_machine::Instant;
 use keel_proof::map::MissingNode;
 use keel_proof::{Blob, Hash, Height, Outcome, Time};
-use keel_rules::{Draft, Error};
+use keel_rules::{Draft, ENTRY_WEIGHT, Error};
 use keel_wire::ring::{Parcel, ToMember};
 
-use super::flight::{ENTRY_WEIGHT, Flight};
+use super::flight::Flight;
 use super::{Seat, WINDOW};
 use crate::record::Tip;
 use crate::step::Step;
@@ -107,7 +107,7 @@ impl Seat {
             && let Some(request) = self.pool.dequeue()
         {
             let pending = self.pool.get(&request).expect("only a pooled request is dequeued");
-            weight += ENTRY_WEIGHT + pending.update.content.len();
+            weight += pending.weight;
             match draft.push(pending.update.entry.clone()) {
                 Ok(Outcome::Saved(_)) => contents.push(pending.update.content.clone()),
                 Ok(_) => contents.push(Blob::default()),

@@ -22,7 +22,6 @@ use super::flight::QUEUEING;
 use super::patience::Patience;
 use super::peers::SILENCE;
 use super::propose::HEARTBEAT;
-use crate::primary::OWN_STALL;
 use crate::step::{Step, delay_to};
 
 /// For batching and scheduling. A malicious leader can add about this much to a save.
@@ -168,12 +167,18 @@ impl Seat {
             self.term.promise.tip.is_none() && self.entered_count() < self.term.committee.quorum();
         let in_touch = fit >= self.term.committee.quorum();
         let passed = now.since(std::mem::replace(&mut self.watch.last_look, now));
-        if in_touch && !changing_alone {
-            self.watch.barren += passed.min(OWN_STALL);
+        let heard =
+            1 + self.others().filter(|server| self.peers.was_fit_within(now, *server, BARREN)).count();
+        if heard >= self.term.committee.quorum() && !changing_alone {
+            self.watch.barren += passed.min(BARREN / 3);
         }
         if stalled || !in_touch {
-            // No leader could have done better.
-            return self.watch.excuse(now);
+            // No leader could have done better. But a leader can cause our stalls, and others' late pulses.
+            self.watch.excuse(now);
+            if let Some(grievance) = self.inexcusable_grievance(step) {
+                self.complain_of(step, grievance);
+            }
+            return;
         }
         if self.watch.patience.take_pace().is_some_and(|quickest| quickest <= self.save_time(step) + SLACK)
             && !step.drag.is_strained(now)
@@ -187,10 +192,7 @@ impl Seat {
             step.rare(self.ring(), "resigned");
             self.complain(step, self.term.view().next());
         } else if let Some(grievance) = self.grievance(step) {
-            if self.watch.complaint(now, self.me) <= self.term.view() {
-                step.rare(self.ring(), grievance);
-            }
-            self.complain(step, self.next_good_view(step));
+            self.complain_of(step, grievance);
         } else if let Some(view) = self.view_for_strays(step).into_iter().chain(self.home_view(step)).min() {
             self.complain(step, view);
         }
@@ -209,12 +211,10 @@ impl Seat {
     /// Why the leader should go, if it should.
     fn grievance(&mut self, step: &mut Step) -> Option<&'static str> {
         let (now, bound, stretch) = (step.instant(), self.bound(step), self.watch.patience.stretch());
-        if self.watch.cheated || self.is_convicted(self.term.leader()) {
-            Some("complained of a leader that cheated")
+        if let Some(grievance) = self.inexcusable_grievance(step) {
+            Some(grievance)
         } else if self.watch.resigned || self.leader_is_silent(step) {
             Some("complained of a leader that is gone")
-        } else if self.watch.barren > BARREN + bound * 3 / 2 + stretch {
-            Some("complained of a leader that certifies nothing")
         } else if self.term.promise.tip.is_none() {
             let late = self.watch.undisturbed_for(now) > bound * 3 / 2 + stretch;
             late.then_some("complained of a view that did not begin")
@@ -222,6 +222,24 @@ impl Seat {
             let bound = if self.is_overloaded(step) { bound + QUEUEING } else { bound };
             self.is_too_late(step, bound).then_some("complained of a leader that is late")
         }
+    }
+
+    /// The grievances that no stall of ours explains.
+    fn inexcusable_grievance(&self, step: &Step) -> Option<&'static str> {
+        if self.watch.cheated || self.is_convicted(self.term.leader()) {
+            Some("complained of a leader that cheated")
+        } else if self.watch.barren > BARREN + self.bound(step) * 3 / 2 + self.watch.patience.stretch() {
+            Some("complained of a leader that certifies nothing")
+        } else {
+            None
+        }
+    }
+
+    fn complain_of(&mut self, step: &mut Step, grievance: &'static str) {
+        if self.watch.complaint(step.instant(), self.me) <= self.term.view() {
+            step.rare(self.ring(), grievance);
+        }
+        self.complain(step, self.next_good_view(step));
     }
 
     /// A pulse has half as far to go as a save.

@@ -72,7 +72,7 @@ fn a_leader_cannot_fill_memory_with_blocks_that_it_never_proposes() {
     let bulky = Op::Order(Box::new(Order::new(stage.peers.rules.committee.cluster, publish)));
     let (mut tip, mut taken) = (stage.peers.genesis.clone(), Vec::new());
     for _ in 0..8 {
-        (0..10).for_each(|_| tip = stage.block_of(&tip, 7, vec![bulky.clone(); 30]));
+        (0..60).for_each(|_| tip = stage.block_of(&tip, 7, vec![bulky.clone(); 5]));
         tip = stage.child(&tip, 0);
         stage.propose(0, &tip);
         taken.push(stage.prepared(0, &tip));
@@ -96,4 +96,24 @@ fn a_liar_cannot_take_all_the_room_that_a_leader_keeps_for_guaranteed_requests()
     assert!(stage.said().any(|message| {
         matches!(message, ToMember::Propose { parcel, .. } if parcel.block.batch.entries.contains(&timed))
     }));
+}
+
+/// Both wait for the same block. The flood's requests are as many bytes as saves, and far more work.
+#[test]
+fn a_flood_of_costly_requests_gets_one_share_of_the_work_and_not_of_the_requests() {
+    let mut stage = Stage::new(0);
+    let grants = Vec::from_iter((0..1900).map(|_| (key("user", 0).public(), None)));
+    for _ in 0..20 {
+        let costly = stage.peers.entry(1, stage.now.time, Op::Share { grants: grants.clone() });
+        stage.submit(costly);
+    }
+    let light = Vec::from_iter((0..50).map(|_| stage.peers.entry(2, stage.now.time, futile())));
+    light.iter().for_each(|entry| stage.submit(entry.clone()));
+    stage.run_for(MOMENT);
+    let proposed = Vec::from_iter(stage.said().flat_map(|message| match message {
+        ToMember::Propose { parcel, .. } => parcel.block.batch.entries.clone(),
+        _ => Vec::new(),
+    }));
+    assert!(light.iter().all(|entry| proposed.contains(entry)));
+    assert!(proposed.len() <= light.len() + 2, "{} costly requests", proposed.len() - light.len());
 }

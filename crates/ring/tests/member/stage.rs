@@ -118,8 +118,13 @@ impl Stage {
     }
 
     pub fn run_for(&mut self, time: Duration) {
-        for _ in 0..time.div_duration_f64(STEP) as u32 {
-            self.now = Now { instant: self.now.instant + STEP, time: self.now.time + STEP };
+        self.run_in_steps(time, STEP);
+    }
+
+    /// The member runs, and hears the others' pulses, only once in each `step`.
+    pub fn run_in_steps(&mut self, time: Duration, step: Duration) {
+        for _ in 0..time.div_duration_f64(step) as u32 {
+            self.now = Now { instant: self.now.instant + step, time: self.now.time + step };
             let certified =
                 self.claimed_height.or(self.final_head().map(|head| head.height)).unwrap_or_default();
             let progress = Progress {
@@ -134,6 +139,14 @@ impl Stage {
             for other in self.others() {
                 self.pulse(other, progress);
             }
+        }
+    }
+
+    /// The member runs on time, and hears nothing.
+    pub fn run_alone(&mut self, time: Duration) {
+        for _ in 0..time.div_duration_f64(STEP) as u32 {
+            self.now = Now { instant: self.now.instant + STEP, time: self.now.time + STEP };
+            self.handle(Input::Event(Event::Doubts(Vec::new())));
         }
     }
 

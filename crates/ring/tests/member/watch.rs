@@ -1,8 +1,9 @@
 //! The watch on the leader, whose pulses say all along that it is well.
 
+use std::sync::Arc;
 use std::time::Duration;
 
-use keel_machine::Action;
+use keel_machine::{Action, Notice};
 use keel_proof::Phase::Commit;
 use keel_proof::catalog::Record;
 use keel_proof::{Blob, Certificate, Command, Entry, Hash, Head, Height, Op, Order, VersionNumber, View};
@@ -98,20 +99,81 @@ fn a_request_that_the_leader_may_refuse_starts_no_clock() {
     assert_eq!(stage.complaint(), None);
 }
 
+/// An order that replaces this version of the administrators' record. Only version 1 can be replaced.
+fn order(stage: &Stage, replaces: u64) -> Op {
+    let directory = &stage.peers.rules.directory;
+    let record = Record::Administrators(directory.administrators.clone());
+    let order = Order::new(directory.cluster, Command::Publish(vec![(VersionNumber(replaces), record)]));
+    Op::Order(Box::new(order.signed_by(&key("administrator", 0))))
+}
+
+fn guaranteed_forwards(stage: &Stage) -> usize {
+    stage.said().filter(|said| matches!(said, ToMember::Forward { guaranteed: true, .. })).count()
+}
+
 /// Or one old order would give a share of the ring to as many keys as its finder cares to make.
 #[test]
 fn an_order_earns_its_bearer_a_share_only_until_it_is_carried_out() {
-    for (replaces, timed) in [(0, false), (1, true)] {
-        let (mut stage, mut tip) = settled();
-        let directory = &stage.peers.rules.directory;
-        let record = Record::Administrators(directory.administrators.clone());
-        let order = Order::new(directory.cluster, Command::Publish(vec![(VersionNumber(replaces), record)]));
-        let op = Op::Order(Box::new(order.signed_by(&key("administrator", 0))));
-        let borne = stage.peers.entry(99, stage.now.time, op);
-        stage.submit(borne);
-        lead(&mut stage, &mut tip, Duration::from_secs(1));
-        assert_eq!(stage.complaint().is_some(), timed);
+    for (replaces, guaranteed) in [(0, 2), (1, 10)] {
+        let (mut stage, _) = settled();
+        for bearer in 90..100 {
+            let borne = stage.peers.entry(bearer, stage.now.time, order(&stage, replaces));
+            stage.submit(borne);
+        }
+        assert_eq!(guaranteed_forwards(&stage), guaranteed);
     }
+}
+
+#[test]
+fn even_a_request_that_can_only_be_refused_is_timed() {
+    let (mut stage, mut tip) = settled();
+    let useless = stage.peers.entry(99, stage.now.time, order(&stage, 0));
+    stage.submit(useless);
+    lead(&mut stage, &mut tip, Duration::from_secs(1));
+    assert_eq!(stage.complaint(), Some(View(1)));
+}
+
+#[test]
+fn no_flood_of_useless_requests_crowds_out_one_that_changes_something() {
+    let (mut stage, _) = settled();
+    for bearer in 100..400 {
+        let useless = stage.peers.entry(bearer, stage.now.time, order(&stage, 0));
+        stage.submit(useless);
+    }
+    let (before, due) =
+        (guaranteed_forwards(&stage), stage.peers.entry(99, stage.now.time, order(&stage, 1)));
+    stage.submit(due);
+    assert_eq!(guaranteed_forwards(&stage), before + 1);
+}
+
+#[test]
+fn a_member_whose_every_tick_is_late_still_complains_of_a_leader_that_certifies_nothing() {
+    let (mut stage, _) = settled();
+    stage.run_in_steps(Duration::from_secs(7), Duration::from_millis(700));
+    assert!(stage.complaint().is_some());
+}
+
+#[test]
+fn so_does_one_that_hears_the_others_only_now_and_then() {
+    let (mut stage, _) = settled();
+    for _ in 0..3 {
+        stage.run_alone(Duration::from_secs(2));
+        stage.run_for(MOMENT / 6);
+    }
+    assert!(stage.complaint().is_some());
+}
+
+#[test]
+fn a_leader_that_has_sent_an_invalid_block_gets_no_more_executed() {
+    let (mut stage, tip) = settled();
+    let head = stage.child(&tip, 0);
+    for height in 1..=5 {
+        let mut parcel = stage.peers.parcel(&head.hash()).unwrap();
+        Arc::make_mut(&mut parcel.block).head.height = Height(head.height.0 + height);
+        stage.hear(0, ToMember::Propose { view: View(0), parcel });
+    }
+    let blamed = stage.actions.iter().filter(|it| matches!(it, Action::Notice(Notice::Misbehaved { .. })));
+    assert_eq!(blamed.count(), 1);
 }
 
 /// The leader keeps the ring full with requests of its own, and says that it is busy.

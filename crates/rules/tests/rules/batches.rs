@@ -141,3 +141,15 @@ fn a_damaged_disk_makes_no_block_and_blames_no_proposer() {
     assert!(matches!(draft.push(entry), Err(Error::Missing(_))));
     assert!(draft.finish().is_err());
 }
+
+#[test]
+fn a_batch_holds_few_costly_entries() {
+    let mut ring = Ring::with_project();
+    let (mut draft, mut entries) = (ring.draft(), 0);
+    while !draft.is_closed() {
+        let share = Op::Share { grants: vec![(public(GUEST), None); 1900] };
+        draft.push(ring.entry(OWNER, file(""), share)).unwrap();
+        entries += 1;
+    }
+    assert!(entries <= 6, "{entries}");
+}

@@ -1,0 +1,28 @@
+//! What an entry costs a ring, as one number, so that queues and windows can share out work and not requests.
+//!
+//! The unit is the cost of one byte of inline content. A small save takes a member about 50 µs, or 8 KiB.
+
+use keel_proof::{Entry, Op};
+
+use crate::admit::encoded_size;
+
+/// The signature, the outcome and one change to the map, which every entry needs.
+pub const ENTRY_WEIGHT: usize = 8 * 1024;
+
+/// Checking one receipt's signature.
+const RECEIPT_WEIGHT: usize = 4 * 1024;
+
+/// For each byte of an operation whose work grows with its size: a key to grant, a record to publish or a signature
+/// to check for every few dozen bytes. A `Share` of 1,900 keys takes as long as 250 small saves.
+const WEIGHT_PER_BYTE: usize = 32;
+
+pub fn weight(entry: &Entry) -> usize {
+    let request = &entry.signed.request;
+    let per_byte = match request.op {
+        // Their metadata is only stored.
+        Op::Save { .. } | Op::Delete { .. } => 1,
+        _ => WEIGHT_PER_BYTE,
+    };
+    let content = request.inline_content().map_or(0, |content| content.size as usize);
+    ENTRY_WEIGHT + content + encoded_size(entry) * per_byte + entry.receipts.len() * RECEIPT_WEIGHT
+}
