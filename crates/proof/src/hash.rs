@@ -4,6 +4,8 @@ use std::{fmt, str::FromStr};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use crate::Work;
+
 const SMALL_BYTES: usize = 256;
 
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
@@ -12,6 +14,7 @@ pub struct Hash(pub [u8; 32]);
 impl Hash {
     /// The plain hash of some content, as `b3sum` prints it.
     pub fn of_bytes(bytes: &[u8]) -> Self {
+        Work::count_hash(bytes);
         Self(*blake3::hash(bytes).as_bytes())
     }
 
@@ -19,7 +22,10 @@ impl Hash {
     pub fn of(domain: &str, value: &(impl BorshSerialize + ?Sized)) -> Self {
         let mut key = [0; 32];
         key[..domain.len()].copy_from_slice(domain.as_bytes());
-        let hash = |bytes: &[u8]| Self(*blake3::keyed_hash(&key, bytes).as_bytes());
+        let hash = |bytes: &[u8]| {
+            Work::count_hash(bytes);
+            Self(*blake3::keyed_hash(&key, bytes).as_bytes())
+        };
         // Most values are small, and need no allocation.
         let mut buffer = [0; SMALL_BYTES];
         let mut unused = &mut buffer[..];

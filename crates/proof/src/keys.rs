@@ -50,6 +50,7 @@ impl SecretKey {
     }
 
     pub fn sign(&self, digest: &Hash) -> Signature {
+        crate::Work::count(|work| work.signatures_made += 1);
         Signature(self.signing.sign(&digest.0).into())
     }
 }

@@ -41,6 +41,7 @@ mod together;
 mod verifier;
 mod version;
 mod voucher;
+mod work;
 
 pub use blob::Blob;
 pub use committee::{Committee, Key, KeyRange, Member, VotingKeys};
@@ -72,3 +73,4 @@ pub use time::Time;
 pub use verifier::{Invalid, Verified, Verifier};
 pub use version::{Metadata, Version};
 pub use voucher::{Vouched, Voucher};
+pub use work::Work;

@@ -11,7 +11,7 @@ use quick_cache::sync::Cache;
 use crate::familiar::Familiar;
 use crate::keys::ParsedKey;
 use crate::together::{Signed, all_signed};
-use crate::{Epoch, Hash, PublicKey, RingId, SecretKey, ServerId, Signature};
+use crate::{Epoch, Hash, PublicKey, RingId, SecretKey, ServerId, Signature, Work};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Verified<T>(pub(crate) T);
@@ -74,37 +74,47 @@ pub struct Verifier {
 impl Default for Verifier {
     /// Remembers a few seconds of a busy server's signatures, in a few megabytes.
     fn default() -> Self {
-        let (good, keys) = (Arc::new(Cache::new(1 << 16)), Arc::new(Cache::new(1 << 12)));
-        Self { good, keys, familiar: Arc::new(Familiar::new()) }
+        Self::remembering(1 << 16)
     }
 }
 
 impl Verifier {
+    /// What it forgets beyond this many checks differs from run to run, and so does the [`Work`] of checking again.
+    pub fn remembering(checks: usize) -> Self {
+        let (good, keys) = (Arc::new(Cache::new(checks)), Arc::new(Cache::new(1 << 12)));
+        Self { good, keys, familiar: Arc::new(Familiar::new()) }
+    }
+
     pub fn signature(&self, key: &PublicKey, digest: &Hash, signature: &Signature) -> Result<(), Invalid> {
-        self.once(subject(key, digest, signature), || {
-            let key = self.keys.get_or_insert_with(key, || key.parse().ok_or(Invalid::Signature))?;
-            key.signed(digest, signature).then_some(()).ok_or(Invalid::Signature)
-        })
+        self.signatures(vec![(*key, *digest, *signature)])
     }
 
     /// As [`Self::signature`] on each, for less work. It does not say which one is bad.
     pub(crate) fn signatures(&self, mut claims: Vec<Signed>) -> Result<(), Invalid> {
         claims.retain(|claim| !self.remembers(claim));
-        match &claims[..] {
-            [] => {}
-            [(key, digest, signature)] => self.signature(key, digest, signature)?,
-            several if all_signed(several) => several.iter().for_each(|claim| self.remember(claim)),
-            _ => return Err(Invalid::Signature),
-        }
-        Ok(())
+        Work::count(|work| work.signatures_checked += claims.len() as u64);
+        self.check_and_remember(&claims)
     }
 
     /// As [`Self::signatures`], for voting keys, which are few and sign often.
     pub(crate) fn seals(&self, mut claims: Vec<Signed>) -> Result<(), Invalid> {
         claims.retain(|claim| !self.remembers(claim));
+        Work::count(|work| work.seals_checked += claims.len() as u64);
         let (good, open) = self.familiar.sift(claims);
         good.iter().for_each(|claim| self.remember(claim));
-        self.signatures(open)
+        self.check_and_remember(&open)
+    }
+
+    fn check_and_remember(&self, claims: &[Signed]) -> Result<(), Invalid> {
+        let are_good = match claims {
+            [] => true,
+            [(key, digest, signature)] => {
+                let key = self.keys.get_or_insert_with(key, || key.parse().ok_or(Invalid::Signature))?;
+                key.signed(digest, signature)
+            }
+            several => all_signed(several),
+        };
+        are_good.then(|| claims.iter().for_each(|claim| self.remember(claim))).ok_or(Invalid::Signature)
     }
 
     fn remembers(&self, (key, digest, signature): &Signed) -> bool {

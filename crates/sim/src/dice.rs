@@ -30,6 +30,11 @@ impl Dice {
         chance > 0 && self.within(0..100) < chance
     }
 
+    /// As [`Self::percent`], for a chance that need not be whole.
+    pub fn rarely(&mut self, percent: f64) -> bool {
+        percent > 0.0 && 100.0 * self.0.f64() < percent
+    }
+
     pub fn millis(&mut self, range: Range<u64>) -> Duration {
         Duration::from_micros(self.within(range.start * 1000..range.end * 1000))
     }

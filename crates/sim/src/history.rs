@@ -58,6 +58,8 @@ pub struct Call {
 #[derive(Default)]
 pub struct History {
     pub calls: Vec<Call>,
+    /// Those that set a project's limits.
+    configurations: Vec<CallId>,
     moments: u64,
 }
 
@@ -102,10 +104,16 @@ impl History {
         }
     }
 
+    pub(crate) fn configurations(&self) -> impl Iterator<Item = &Call> {
+        self.configurations.iter().map(|id| self.call(*id))
+    }
+
     pub(crate) fn begin(&mut self, at: Duration, user: usize, ask: Ask, signed: Option<Prepared>) -> CallId {
         let began = self.moment(at);
+        let id = CallId(self.calls.len());
+        self.configurations.extend(matches!(ask, Ask::Administer(_, Op::Configure(_))).then_some(id));
         self.calls.push(Call { user, ask, signed, began, ended: None });
-        CallId(self.calls.len() - 1)
+        id
     }
 
     pub(crate) fn end(&mut self, at: Duration, id: CallId, result: Result<Told, Error>) {

@@ -1,7 +1,7 @@
 //! A seeded, deterministic simulator of the code that ships.
 //!
 //! It runs the real ring, tree and depot, the client's core, and the vote log's recovery, with real
-//! signatures. Time, the network and the disk are simulated, so a seed replays exactly.
+//! signatures. Time, the network, the processors and the disk are simulated, so a seed replays exactly.
 //!
 //! - `world` is a cluster, and all that can be done to it. Scenario tests script a [`Sim`].
 //! - `check` has a checker for each promise.
@@ -34,4 +34,6 @@ pub use dice::Dice;
 pub use history::{Ask, Call, CallId, History, Moment, Told};
 pub use shape::{DAWN, Shape, key};
 pub use storm::{Report, storm};
-pub use world::{Backup, Damage, Detail, Job, Node, Sim, Switchboard, Weather};
+pub use world::{
+    Backup, Capacity, Damage, Detail, Job, Node, Processors, Sim, SiteLink, Switchboard, Weather,
+};

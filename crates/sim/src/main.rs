@@ -32,13 +32,14 @@ struct Arguments {
 
 #[derive(Subcommand)]
 enum Measure {
-    /// Hold each attack and fault to its bar, on the lab's round trips.
+    /// Hold each attack, fault and shortage of a link or a processor to its bar, on the lab's round trips.
     Trials {
         /// Only the rows whose name contains one of these.
         rows: Vec<String>,
         /// Seeds take turns at the three farthest homes.
         #[arg(long, default_value_t = 6)]
         seeds: u64,
+        /// For the attacks and faults. Each shortage has a load of its own.
         #[arg(long, default_value = "40")]
         saves_per_s: NonZero<u32>,
         /// Replay this one seed, and tell what happens in it.
@@ -62,13 +63,19 @@ impl Measure {
     fn run(self, threads: usize) -> bool {
         match self {
             Self::Trials { rows: wanted, seeds, saves_per_s, seed, trace } => {
-                let mut rows = trial::rows();
+                let (mut rows, mut shortages) = (trial::rows(), trial::congestion_rows());
                 rows.retain(|row| is_among(row.name, &wanted));
+                shortages.retain(|row| is_among(row.name, &wanted));
                 let Some(seed) = seed else {
-                    return trial::table(&rows, saves_per_s.get(), 0..seeds, threads);
+                    return (rows.is_empty() || trial::table(&rows, saves_per_s.get(), 0..seeds, threads))
+                        & (shortages.is_empty() || trial::congestion_table(&shortages, 0..seeds, threads));
                 };
                 rows.iter().all(|row| {
                     let figures = row.trial(saves_per_s.get(), seed).run(trace);
+                    println!("{}: {figures:.1?}", row.name);
+                    (row.bar)(&figures)
+                }) && shortages.iter().all(|row| {
+                    let figures = row.run(seed, trace);
                     println!("{}: {figures:.1?}", row.name);
                     (row.bar)(&figures)
                 })

@@ -11,7 +11,7 @@ use keel_proof::{
 };
 use keel_proof::{ServerId, Site, SiteId, Time};
 
-use crate::Dice;
+use crate::{Capacity, Dice, Processors};
 
 /// The wall clock when a run begins.
 pub const DAWN: Time = Time(1_800_000_000_000_000);
@@ -22,6 +22,8 @@ pub struct Shape {
     pub faults: usize,
     /// Further sites, which have a user and no member.
     pub memberless: usize,
+    /// Each has a client of its own. User `n` is at site `n`, counted round and round.
+    pub users_a_site: usize,
     /// One ring for each, besides the catalog.
     pub projects: usize,
     /// The site of each secondary. They are numbered after the primaries.
@@ -32,6 +34,10 @@ pub struct Shape {
     pub twins: Vec<ServerId>,
     /// From each site to each. By default they are drawn from 30 to 150 ms.
     pub round_trips_ms: Option<Vec<Vec<u16>>>,
+    /// Without, a message of any size takes half of the round trip.
+    pub links: Option<Capacity>,
+    /// Without, servers work in no time. Clients always do.
+    pub processors: Option<Processors>,
     pub sign_time: Duration,
     pub sync_time: Duration,
     pub periods: Periods,
@@ -43,11 +49,14 @@ impl Shape {
         Self {
             faults,
             memberless: 0,
+            users_a_site: 1,
             projects: 1,
             secondaries: vec![SiteId(0); 2],
             spares: Vec::new(),
             twins: Vec::new(),
             round_trips_ms: None,
+            links: None,
+            processors: None,
             sign_time: Duration::ZERO,
             sync_time: Duration::from_millis(1),
             periods: Periods {

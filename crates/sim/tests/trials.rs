@@ -4,8 +4,9 @@
 use std::time::Duration;
 
 use keel_adversary::Attack;
-use keel_sim::Detail;
+use keel_proof::Condition;
 use keel_sim::trial::{CacheTrial, Harm, Trial, Victims, rows};
+use keel_sim::{Ask, Capacity, Detail, Processors, Shape, Sim};
 
 fn meets_its_bar(name: &str, seed: u64, seconds: u64) {
     let row = rows().into_iter().find(|row| row.name == name).unwrap();
@@ -73,5 +74,28 @@ fn a_secondary_that_replays_or_feeds_late_slows_no_reader_of_its_child() {
         let trial = CacheTrial { victims: Victims::First(1), harm: Harm::Attack(attack) };
         let figures = trial.run("tokyo", Duration::from_secs(5), 0);
         assert!(trial.is_met_by(figures), "{trial}: {figures:?}");
+    }
+}
+
+/// A tenth of a second's work for the leader's processor, and as much for its link, arrives at once.
+#[test]
+fn finite_links_and_processors_each_delay_a_burst_and_replay_exactly() {
+    let burst = |links, processors| {
+        let mut sim = Sim::new(0, Shape { links, processors, ..Shape::tolerating(1) }, Detail::Nothing);
+        let began = sim.now();
+        let save = |nth| Ask::Save(sim.file(&format!("{nth}")), vec![nth; 4096].into(), Condition::Always);
+        let saves: Vec<_> = (0..100).map(save).collect();
+        let calls: Vec<_> = saves.into_iter().map(|save| sim.ask(1, save)).collect();
+        assert!(calls.into_iter().all(|call| sim.wait(call).outcome().is_some()));
+        assert_eq!(sim.check(), Ok(()));
+        (sim.now() - began, sim.digest())
+    };
+    let (free, _) = burst(None, None);
+    let links = Some(Capacity { primary_mbit_s: Some(100), ..Capacity::default() });
+    let processors = Some(Processors { slowdown: 20 });
+    for (links, processors) in [(links, None), (None, processors), (links, processors)] {
+        let (time, digest) = burst(links, processors);
+        assert!(time > free + Duration::from_millis(50), "{time:?} against {free:?}");
+        assert_eq!(burst(links, processors), (time, digest));
     }
 }

@@ -9,11 +9,12 @@ pub mod ring;
 pub mod tree;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use keel_proof::Blob;
 use keel_proof::content::{CHUNK_BYTES, Slice};
+use keel_proof::{Blob, Entry};
 
 use depot::{Step, ToDepot, Transfer};
 use reply::Reply;
+use ring::{ToMember, ToRing};
 use tree::{ToHolder, ToTree};
 
 /// Changes with any change to these types. Links between different versions are refused.
@@ -24,7 +25,7 @@ pub const FRAME_BYTES: usize = 8 * 1024 * 1024;
 /// Sorted by who handles it.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Message {
-    Ring(ring::ToRing),
+    Ring(ToRing),
     Tree(ToTree),
     Depot(ToDepot),
     Reply(Tag, Reply),
@@ -76,6 +77,20 @@ impl Message {
                 chunks.last()?.1.as_ref()
             }
             _ => None,
+        }
+    }
+
+    /// The updates whose signatures a server checks on the network's threads, ahead of the part that needs them.
+    pub fn users_entries(&self) -> &[Entry] {
+        match self {
+            Self::Ring(
+                ToRing::Submit { update, .. }
+                | ToRing::Member { message: ToMember::Forward { update, .. }, .. },
+            ) => std::slice::from_ref(&update.entry),
+            Self::Ring(ToRing::Member { message: ToMember::Propose { parcel, .. }, .. }) => {
+                &parcel.block.batch.entries
+            }
+            _ => &[],
         }
     }
 

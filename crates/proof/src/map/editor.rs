@@ -4,7 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::open::{Cut, Open, Reached, Tree, Value};
 use super::{Cursor, Link, Map, MissingNode, NodeSource};
-use crate::encode;
+use crate::{Work, encode};
 
 /// The root that it ends in depends on the changes and their order, and never on what was read.
 pub(crate) struct Editor {
@@ -49,6 +49,7 @@ impl Editor {
         value: &impl BorshSerialize,
     ) -> Result<(), MissingNode> {
         assert!(!section.is_empty(), "a section needs a name");
+        Work::count(|work| work.map_edits += 1);
         let nodes = &*self.base.nodes;
         if let Some(tree) = self.sections.nested(nodes, section)? {
             return tree.insert(nodes, key, Value::Bytes(&encode(value)));
@@ -88,6 +89,7 @@ impl Editor {
     }
 
     fn cut(&mut self, section: &[u8], key: &[u8], cut: Cut) -> Result<(), MissingNode> {
+        Work::count(|work| work.map_edits += 1);
         let nodes: &dyn NodeSource = &*self.base.nodes;
         self.sections.nested(nodes, section)?.map_or(Ok(()), |tree| tree.remove(nodes, key, cut))
     }

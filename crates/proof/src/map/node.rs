@@ -144,6 +144,7 @@ impl Node {
 }
 
 fn hash(bytes: &[u8]) -> Hash {
+    crate::Work::count_hash(bytes);
     Hash(*blake3::keyed_hash(DOMAIN, bytes).as_bytes())
 }
 

@@ -28,7 +28,7 @@ pub fn may_have_expired(history: &History, key: &Key, number: VersionNumber, by:
         Ask::Administer(of, Op::Configure(changes)) if of.project == key.project => Some(changes.clone()),
         _ => None,
     };
-    history.calls.iter().filter_map(changes).flatten().any(|change| {
+    history.configurations().filter_map(changes).flatten().any(|change| {
         let successors = successors(history, key, number, by);
         // The stamp of the replacement may be behind, and that of the sweep ahead.
         let age = successors.iter().min().map(|first| by - *first + STAMP_ERROR * 2);

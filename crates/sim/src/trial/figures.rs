@@ -49,6 +49,12 @@ pub(super) fn wait(call: &Call) -> Duration {
     ended(call) - call.began.at
 }
 
+/// A call that is still open counts with its wait so far.
+pub(super) fn excess(sim: &Sim, call: &Call) -> Duration {
+    let ended = call.ended.as_ref().map_or(sim.now(), |(ended, _)| ended.at);
+    (ended - call.began.at).saturating_sub(path(sim, call))
+}
+
 /// What the network alone costs under the home leader.
 fn path(sim: &Sim, call: &Call) -> Duration {
     let committee = &sim.directory.rings[&RING];

@@ -1,10 +1,12 @@
 //! Trials: one fault, on the lab's round trips, under a steady load, held to a bar.
 //!
-//! Where a storm asks whether the answers are right, a trial asks what the fault costs. Processors and
-//! bandwidth are free here, so the figures are those of the protocol alone.
+//! Where a storm asks whether the answers are right, a trial asks what the fault costs. In a [`Trial`] processors
+//! and bandwidth are free, so the figures are those of the protocol alone. In a [`Congestion`] they are the limit.
 
 mod caches;
 mod comparison;
+mod congestion;
+mod congestion_table;
 mod figures;
 mod flood;
 mod map;
@@ -17,6 +19,8 @@ use keel_proof::{Condition, RingId, ServerId};
 
 pub use caches::{CacheFigures, CacheTrial, Harm, Victims};
 pub use comparison::comparison;
+pub use congestion::{Congestion, CongestionFigures, Load, Upset};
+pub use congestion_table::{CongestionRow, congestion_rows, congestion_table};
 pub use figures::Figures;
 pub use flood::Flood;
 pub use table::{Row, cache_table, rows, table};

@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use super::{CacheFigures, CacheTrial, Fault, Figures, Flood, Trial};
 use crate::Detail;
 
-const HOMES: [&str; 3] = ["tokyo", "singapore", "miami"];
+pub(super) const HOMES: [&str; 3] = ["tokyo", "singapore", "miami"];
 
 const LENGTH: Duration = Duration::from_secs(15);
 
@@ -22,7 +22,7 @@ pub struct Row {
     pub bar: fn(&Figures) -> bool,
 }
 
-fn ms(ms: u64) -> Duration {
+pub(super) fn ms(ms: u64) -> Duration {
     Duration::from_millis(ms)
 }
 
@@ -134,7 +134,11 @@ pub fn cache_table(trials: &[CacheTrial], seeds: Range<u64>, threads: usize) -> 
     met
 }
 
-fn each_seed<T: Send>(seeds: Range<u64>, threads: usize, run: impl Fn(u64) -> T + Sync) -> Vec<(u64, T)> {
+pub(super) fn each_seed<T: Send>(
+    seeds: Range<u64>,
+    threads: usize,
+    run: impl Fn(u64) -> T + Sync,
+) -> Vec<(u64, T)> {
     let (seeds, results) = (Mutex::new(seeds), Mutex::new(Vec::new()));
     let work = || {
         for seed in std::iter::from_fn(|| seeds.lock().next()) {

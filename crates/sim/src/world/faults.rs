@@ -6,12 +6,12 @@ use std::time::Duration;
 
 use keel_adversary::{Attack, Campaign, Tally};
 use keel_machine::{Context, Event, Input, Part, Peer};
-use keel_proof::{ServerId, Time};
+use keel_proof::{ServerId, SiteId, Time};
 use keel_wire::Message;
 
 use super::host::{Host, Reach, Side};
 use super::process::{Process, Task};
-use super::{Damage, Detail, Happening, Node, Sim, SimulatedDisk, Weather};
+use super::{Damage, Detail, Happening, Node, Sim, SimulatedDisk, SiteLink, Weather};
 use crate::shape::key;
 
 /// How long a user takes to learn that a connection broke or came back.
@@ -34,7 +34,7 @@ impl Sim {
                 me: server,
                 identity: key("identity", server.0),
                 directory: Arc::clone(&self.directory),
-                verifier: self.verifier.clone(),
+                verifier: super::new_verifier(),
                 disk: Arc::new(host.disk.clone()),
                 entropy: host.dice.hash(),
                 sign_time: self.shape.sign_time,
@@ -42,15 +42,8 @@ impl Sim {
             };
             host.started = self.agenda.now;
             let (now, disk, dice) = (host.clock(host.started), host.disk.clone(), host.dice.fork());
-            host.process = Some(Process::start(
-                now,
-                context,
-                disk,
-                &host.adversary,
-                self.shape.periods,
-                dice,
-                &mut effects,
-            ));
+            host.process =
+                Some(Process::start(now, context, disk, &host.adversary, &self.shape, dice, &mut effects));
             self.take_effect(index, effects);
         }
         self.tell_users(server, true);
@@ -116,6 +109,7 @@ impl Sim {
     }
 
     fn stop(&mut self, server: ServerId, power_cut: bool) {
+        self.links.iter_mut().for_each(|links| links.disconnect(Node::Server(server)));
         self.change(server, |host| {
             (host.process, host.paused, host.run) = (None, None, host.run + 1);
             host.disk.crash(power_cut, &mut host.dice);
@@ -203,6 +197,12 @@ impl Sim {
         self.network.weather = weather;
     }
 
+    /// Changes a site's link to the other sites. `None` restores it. The shape must have links.
+    pub fn degrade(&mut self, site: SiteId, link: Option<SiteLink>) {
+        self.tell_of(format_args!("the link of site {site} is {link:?}"));
+        self.links.as_mut().expect("the shape has links").degrade(site, link);
+    }
+
     /// Loses all that any of `from` sends to any of `to`.
     pub fn cut(&mut self, from: &[Node], to: &[Node]) {
         self.tell_of(format_args!("{} cannot reach {}", names(from), names(to)));
@@ -246,6 +246,7 @@ impl Sim {
     /// Breaks all of a user's connections, and makes new ones.
     pub fn redial(&mut self, user: usize) {
         self.tell_of(format_args!("u{user} redials"));
+        self.links.iter_mut().for_each(|links| links.disconnect(Node::User(user)));
         let old = self.users[user].link;
         self.users[user].link.number += self.users.len() as u64;
         for host in 0..self.hosts.len() {

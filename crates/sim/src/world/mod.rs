@@ -1,14 +1,18 @@
 //! The simulated world, and the loop that runs it: take the next event, and plan what follows from it.
 
 mod agenda;
+mod copies;
 mod disk;
 mod faults;
 mod host;
+mod links;
 mod network;
 mod operator;
 mod process;
+mod processor;
 mod script;
 mod trace;
+mod traffic;
 mod user;
 
 use std::collections::BTreeMap;
@@ -17,14 +21,16 @@ use std::time::Duration;
 
 use keel_client::Error;
 use keel_machine::{Action, Event, Input, Instant, Link, Notice, Now, Part, Peer, Snapshot};
-use keel_proof::{Block, Directory, Head, Position, ProjectId, RingId, ServerId, SiteId, Verifier};
+use keel_proof::{Block, Directory, Head, Position, ProjectId, RingId, ServerId, Verifier};
 use keel_wire::Message;
 
 pub use disk::Damage;
 pub(crate) use disk::SimulatedDisk;
 pub use faults::Backup;
+pub use links::{Capacity, SiteLink};
 pub use network::{Node, Weather};
 pub use operator::{Job, Switchboard};
+pub use processor::Processors;
 pub use trace::Detail;
 
 use crate::check::{self, Suspects, Violation, Witness};
@@ -32,15 +38,24 @@ use crate::history::{CallId, History, Told};
 use crate::shape::DAWN;
 use crate::{Dice, Shape};
 use agenda::Agenda;
-use host::{Host, Side};
+use copies::Copies;
+use host::Host;
+use links::Links;
 use network::Network;
 use operator::AtWork;
 use process::{Effect, Task};
 use trace::Trace;
+use traffic::{Envelope, InTransit};
 use user::{Deed, User};
 
 /// Within a site.
 const LOCAL_DELAY: Duration = Duration::from_micros(200);
+
+/// For one party alone, so that none profits from another's checks. It never forgets, since a seed would not replay
+/// what it forgot.
+fn new_verifier() -> Verifier {
+    Verifier::remembering(1 << 30)
+}
 
 /// A cluster with its users. Nothing happens in it but during the `run_*` calls and [`Sim::wait`].
 pub struct Sim {
@@ -52,10 +67,13 @@ pub struct Sim {
     pub dice: Dice,
     /// How often each rare path was taken.
     pub rare: BTreeMap<&'static str, u64>,
-    /// It only remembers what verified, so sharing it changes no answer.
+    /// The checkers' own. Each run of a server has another, and so has each user.
     verifier: Verifier,
     agenda: Agenda<Happening>,
     network: Network,
+    links: Option<Links<InTransit>>,
+    /// Counted only where links are finite.
+    copies: Copies,
     /// In order of server, and then the twins.
     hosts: Vec<Host>,
     users: Vec<User>,
@@ -71,27 +89,12 @@ pub struct Sim {
 }
 
 enum Happening {
-    Task {
-        host: usize,
-        run: u32,
-        task: Task,
-    },
-    /// From a twin that has been split off, `side` says which of the two it is.
-    Arrival {
-        from: Peer,
-        side: Option<Side>,
-        to: Peer,
-        message: Message,
-    },
-    Poll {
-        user: usize,
-    },
+    Task { host: usize, run: u32, task: Task },
+    Transit(links::Step),
+    Arrival(Envelope),
+    Poll { user: usize },
     Operate,
-    Link {
-        user: usize,
-        server: ServerId,
-        up: bool,
-    },
+    Link { user: usize, server: ServerId, up: bool },
 }
 
 impl Sim {
@@ -104,7 +107,8 @@ impl Sim {
             Happening::Task { host, run, task } if run == self.hosts[host].run => self.run_task(host, task),
             Happening::Task { .. } => {}
             Happening::Operate => self.run_operator(),
-            Happening::Arrival { from, side, to, message } => self.deliver(from, side, to, message),
+            Happening::Transit(step) => self.run_links(step),
+            Happening::Arrival(envelope) => self.deliver(envelope),
             Happening::Poll { user } => self.run_user(user, |user| {
                 user.next_poll.take_if(|due| *due <= now.instant);
                 user.core.poll(now, &mut user.outputs);
@@ -121,7 +125,7 @@ impl Sim {
         Now { instant: Instant(self.agenda.now), time: DAWN + self.agenda.now }
     }
 
-    fn deliver(&mut self, from: Peer, side: Option<Side>, to: Peer, message: Message) {
+    fn deliver(&mut self, Envelope { from, side, to, message }: Envelope) {
         let (sender, now) = (self.node(from), self.clock());
         match (from, to, Part::of(&message), message) {
             (_, Peer::Server(server), Some(part), message) => {
@@ -244,22 +248,6 @@ impl Sim {
         }
     }
 
-    fn send(&mut self, from: Peer, side: Option<Side>, to: Peer, message: Message) {
-        let (sender, receiver) = (self.node(from), self.node(to));
-        let Some((here, there)) = self.site_of(sender).zip(self.site_of(receiver)) else { return };
-        let delay = self.directory.delay(here, there).max(LOCAL_DELAY);
-        let [first, second] = self.network.fate(sender, receiver, &message);
-        let arrow = if first.is_some() { "->" } else { "-x" };
-        self.say(Detail::Messages, format_args!("{sender} {arrow} {receiver} {message:?}"));
-        self.trace.mix((sender, receiver));
-        if let Some(late) = second {
-            self.agenda.after(delay + late, Happening::Arrival { from, side, to, message: message.clone() });
-        }
-        if let Some(late) = first {
-            self.agenda.after(delay + late, Happening::Arrival { from, side, to, message });
-        }
-    }
-
     fn run_user(&mut self, index: usize, act: impl FnOnce(&mut User)) {
         let (now, user) = (self.clock(), &mut self.users[index]);
         act(user);
@@ -312,13 +300,5 @@ impl Sim {
     /// A user's links are numbered in steps of the number of users.
     fn user_of(&self, link: Link) -> usize {
         link.number as usize % self.users.len()
-    }
-
-    /// `None` for a server that a liar made up.
-    fn site_of(&self, node: Node) -> Option<SiteId> {
-        match node {
-            Node::Server(server) => Some(self.directory.servers.get(&server)?.site),
-            Node::User(user) => Some(self.users[user].site),
-        }
     }
 }

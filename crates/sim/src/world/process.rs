@@ -7,7 +7,7 @@ use std::mem;
 use std::time::Duration;
 
 use keel_adversary::Adversary;
-use keel_depot::{Depot, Periods};
+use keel_depot::Depot;
 use keel_machine::{Action, Context, Input, Instant, Machine, Now, Part, Snapshot, Ticket, Write};
 use keel_proof::Role;
 use keel_ring::Primary;
@@ -15,7 +15,8 @@ use keel_store::log::{Log, MemoryFiles};
 use keel_tree::Holder;
 
 use super::disk::SimulatedDisk;
-use crate::Dice;
+use super::processor::{NetworkThreads, PartThread, Processors, connection_of};
+use crate::{Dice, Shape};
 
 /// What a poll costs, so that a machine that is always due still lets time pass.
 const POLL_TIME: Duration = Duration::from_micros(20);
@@ -27,6 +28,9 @@ const SYNCS_TO_A_STOW: u64 = 32;
 pub enum Task {
     Input(Part, Input),
     Poll(Part),
+    /// These two are planned only where processors take time.
+    FinishReading,
+    FinishStep(Part),
     FinishCommit(Part),
     FinishCheckpoint(Part, Ticket, Vec<Snapshot>),
 }
@@ -46,6 +50,8 @@ pub struct Process {
     context: Context,
     disk: SimulatedDisk,
     log: Log<MemoryFiles>,
+    processors: Option<Processors>,
+    network: NetworkThreads,
     threads: Vec<Thread>,
     /// When the signer, and the thread that stores checkpoints, are next free.
     signer_free: Instant,
@@ -60,6 +66,7 @@ struct Thread {
     part: Part,
     machine: Box<dyn Machine>,
     next_poll: Option<Instant>,
+    timed: PartThread,
     queued: Commit,
     in_flight: Option<Commit>,
 }
@@ -77,7 +84,7 @@ impl Process {
         context: Context,
         disk: SimulatedDisk,
         adversary: &Adversary,
-        periods: Periods,
+        shape: &Shape,
         mut dice: Dice,
         out: &mut Vec<Effect>,
     ) -> Self {
@@ -86,13 +93,14 @@ impl Process {
             vec![(Part::Tree, Box::new(Holder::new(context.clone(), &recovered, now)))];
         if context.directory.servers[&context.me].role == Role::Primary {
             machines.push((Part::Ring, Box::new(Primary::new(context.clone(), &recovered, now))));
-            machines.push((Part::Depot, Box::new(Depot::new(context.clone(), now, periods))));
+            machines.push((Part::Depot, Box::new(Depot::new(context.clone(), now, shape.periods))));
         }
         out.extend(machines.iter().map(|(part, _)| Effect::Later(Duration::ZERO, Task::Poll(*part))));
         let thread = |(part, honest)| Thread {
             part,
             machine: adversary.wrap(part, &context, honest),
             next_poll: Some(now.instant),
+            timed: PartThread::default(),
             queued: Commit::default(),
             in_flight: None,
         };
@@ -101,6 +109,8 @@ impl Process {
             exact_syncs: false,
             syncs: 0,
             threads: machines.into_iter().map(thread).collect(),
+            processors: shape.processors,
+            network: NetworkThreads::default(),
             context,
             disk,
             log,
@@ -114,12 +124,25 @@ impl Process {
 
     pub fn run(&mut self, now: Now, task: Task, out: &mut Vec<Effect>) {
         let (Task::Input(part, _)
+        | Task::FinishStep(part)
         | Task::Poll(part)
         | Task::FinishCommit(part)
-        | Task::FinishCheckpoint(part, ..)) = task;
-        let Some(at) = self.threads.iter().position(|thread| thread.part == part) else { return };
+        | Task::FinishCheckpoint(part, ..)) = task
+        else {
+            return self.finish_reading(now, out);
+        };
+        let Some(at) = self.thread_of(part) else { return };
         match task {
-            Task::Input(_, input) => self.handle(now, at, input, out),
+            Task::Input(_, input) => match connection_of(&input).filter(|_| self.processors.is_some()) {
+                Some(connection) => {
+                    if self.network.receive(connection, part, input) {
+                        self.finish_reading(now, out);
+                    }
+                }
+                None => self.handle(now, at, input, out),
+            },
+            Task::FinishReading => {}
+            Task::FinishStep(_) => self.finish_step(now, at, out),
             Task::Poll(_) => {
                 if self.threads[at].next_poll.take_if(|due| *due <= now.instant).is_some() {
                     self.poll(now, at, out);
@@ -133,7 +156,49 @@ impl Process {
         }
     }
 
+    pub fn ring_thread_time(&self) -> Duration {
+        self.thread_of(Part::Ring).map_or(Duration::ZERO, |at| self.threads[at].timed.time_spent)
+    }
+
+    fn thread_of(&self, part: Part) -> Option<usize> {
+        self.threads.iter().position(|thread| thread.part == part)
+    }
+
+    /// Hands over what the network's threads were reading, and has them read the next input.
+    fn finish_reading(&mut self, now: Now, out: &mut Vec<Effect>) {
+        if let Some((part, input)) = self.network.finish_reading()
+            && let Some(at) = self.thread_of(part)
+        {
+            self.handle(now, at, input, out);
+        }
+        let time = self.processors.and_then(|it| self.network.begin_reading(now, it, &self.context.verifier));
+        out.extend(time.map(|time| Effect::Later(time, Task::FinishReading)));
+    }
+
+    /// Carries out the actions of a thread's last step, and begins its next.
+    fn finish_step(&mut self, now: Now, at: usize, out: &mut Vec<Effect>) {
+        let Some(processors) = self.processors else { return };
+        self.actions.append(&mut self.threads[at].timed.actions);
+        self.actions.iter().for_each(|action| self.network.charge_for_sending(now, processors, action));
+        self.perform(now, at, out);
+        let Thread { part, machine, timed, .. } = &mut self.threads[at];
+        match timed.step(now, processors, machine.as_mut()) {
+            Some(time) => out.push(Effect::Later(time, Task::FinishStep(*part))),
+            None => self.poll_at_deadline(now, at, out),
+        }
+    }
+
+    fn wake(&mut self, now: Now, at: usize, out: &mut Vec<Effect>) {
+        if !self.threads[at].timed.is_busy {
+            self.finish_step(now, at, out);
+        }
+    }
+
     fn handle(&mut self, now: Now, at: usize, input: Input, out: &mut Vec<Effect>) {
+        if self.processors.is_some() {
+            self.threads[at].timed.post(input);
+            return self.wake(now, at, out);
+        }
         self.threads[at].machine.handle(now, input, &mut self.actions);
         self.perform(now, at, out);
         if self.dice.percent(85) {
@@ -145,8 +210,16 @@ impl Process {
     }
 
     fn poll(&mut self, now: Now, at: usize, out: &mut Vec<Effect>) {
+        if self.processors.is_some() {
+            self.threads[at].timed.must_poll = true;
+            return self.wake(now, at, out);
+        }
         self.threads[at].machine.poll(now, &mut self.actions);
         self.perform(now, at, out);
+        self.poll_at_deadline(now, at, out);
+    }
+
+    fn poll_at_deadline(&mut self, now: Now, at: usize, out: &mut Vec<Effect>) {
         if let Some(due) = self.threads[at].machine.deadline() {
             self.poll_by(now, at, due.max(now.instant + POLL_TIME), out);
         }

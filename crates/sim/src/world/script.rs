@@ -16,6 +16,7 @@ use keel_proof::{Epoch, Position, SiteId, Verifier, VersionNumber};
 
 use super::agenda::Agenda;
 use super::host::{Host, Reach};
+use super::links::Links;
 use super::network::Network;
 use super::trace::Trace;
 use super::user::User;
@@ -25,9 +26,12 @@ use crate::history::{Ask, Call, CallId, History, Told};
 use crate::shape::key;
 use crate::{Dice, Shape};
 
+/// Well within the size of an entry.
+const GRANTS_A_REQUEST: usize = 500;
+
 impl Sim {
-    /// A running cluster whose projects exist, are empty, and may be written by every user. There is a
-    /// user at each site, and a last one, at site 0, who is kept for the audit.
+    /// A running cluster whose projects exist, are empty, and may be written by every user. There are
+    /// users at each site, and a last one, at site 0, who is kept for the audit.
     pub fn new(seed: u64, shape: Shape, detail: Detail) -> Self {
         let mut dice = Dice::new(seed);
         let directory = Arc::new(Directory::new(shape.found(&mut dice)).expect("the founding is sound"));
@@ -37,14 +41,15 @@ impl Sim {
         for twin in &shape.twins {
             hosts.push(Host::new(*twin, hosts[twin.0 as usize].dice.clone(), Reach::Shadow));
         }
-        let user = |n: usize| {
-            User::new(n as u32, SiteId((n % shape.all_sites()) as u16), &directory, &verifier, dice.hash())
-        };
+        let user =
+            |n: usize| User::new(n as u32, SiteId((n % shape.all_sites()) as u16), &directory, dice.hash());
         let mut sim = Self {
-            users: (0..=shape.all_sites()).map(user).collect(),
+            users: (0..=shape.all_sites() * shape.users_a_site).map(user).collect(),
             hosts,
             operator: None,
             network: Network::new(dice.fork()),
+            links: shape.links.map(|capacity| Links::new(capacity, dice.fork())),
+            copies: Default::default(),
             witness: Witness::new(&directory),
             projects: Vec::new(),
             history: History::default(),
@@ -92,9 +97,10 @@ impl Sim {
         };
         self.administer(root.clone(), Op::Import(Box::new(Fact { path: record.key().path, answer })));
 
-        let grants =
-            (1..self.users.len() as u32).map(|user| (key("user", user).public(), Some(Right::Write)));
-        self.administer(root.clone(), Op::Share { grants: grants.collect() });
+        for users in Vec::from_iter(1..self.users.len() as u32).chunks(GRANTS_A_REQUEST) {
+            let grants = users.iter().map(|user| (key("user", *user).public(), Some(Right::Write)));
+            self.administer(root.clone(), Op::Share { grants: grants.collect() });
+        }
         self.projects.push(root.project);
     }
 
@@ -203,6 +209,19 @@ impl Sim {
         self.hosts[server.0 as usize].process.as_ref().map_or(0, |process| process.syncs)
     }
 
+    /// How long the server's `ring` thread has been busy since the server started.
+    pub fn ring_thread_time(&self, server: ServerId) -> Duration {
+        self.hosts[server.0 as usize]
+            .process
+            .as_ref()
+            .map_or(Duration::ZERO, |process| process.ring_thread_time())
+    }
+
+    /// How often a small save's content was sent before its certificate existed. The shape must have links.
+    pub fn copies(&self, call: &Call) -> u32 {
+        call.signed.as_ref().map_or(0, |signed| self.copies.of(signed.request_key()))
+    }
+
     /// Whether the server has sent a vote in each of its rings since then. Under a lying leader, which may
     /// keep its proposals from f members, it is enough to be fit to, and to have kept up with it.
     pub fn has_voted_since(&self, server: ServerId, time: Duration) -> bool {
@@ -251,7 +270,7 @@ impl Sim {
 
     /// Judges everything so far against every promise.
     pub fn check(&mut self) -> Verdict {
-        self.violations.first().cloned().map_or(Ok(()), Err)?;
+        self.check_servers()?;
         for (user, state) in self.users.iter_mut().enumerate() {
             for server in state.core.knowledge().lies().into_keys() {
                 self.suspects.check_accusation(Node::User(user), Node::Server(server), "it lied")?;
@@ -259,6 +278,11 @@ impl Sim {
         }
         self.history.calls.iter().try_for_each(|call| self.check_kept(call))?;
         check::history(&self.history)
+    }
+
+    /// The part of [`Self::check`] that is judged as the run goes, and so costs nothing for a long history.
+    pub fn check_servers(&self) -> Verdict {
+        self.violations.first().cloned().map_or(Ok(()), Err)
     }
 
     /// Whether each ring's present members have what was saved, with no help from those who have left.

@@ -11,7 +11,7 @@ use keel_machine::{Instant, Link, Now};
 use keel_proof::catalog::{LAYOUT, Record};
 use keel_proof::content::{Chunk, Need, Walk, split};
 use keel_proof::limits::PAGE_ITEMS;
-use keel_proof::{Blob, Directory, Found, Hash, Key, Metadata, Op, Query, ServerId, SiteId, Verifier};
+use keel_proof::{Blob, Directory, Found, Hash, Key, Metadata, Op, Query, ServerId, SiteId};
 use keel_proof::{Listed, ProjectId};
 use keel_wire::tree::Span;
 use keel_wire::{Message, Tag};
@@ -60,18 +60,12 @@ struct Download {
 }
 
 impl User {
-    pub fn new(
-        number: u32,
-        site: SiteId,
-        directory: &Arc<Directory>,
-        verifier: &Verifier,
-        entropy: Hash,
-    ) -> Self {
+    pub fn new(number: u32, site: SiteId, directory: &Arc<Directory>, entropy: Hash) -> Self {
         let link = Link { number: number.into(), key: key("link", number).public() };
         Self {
             site,
             link,
-            core: Core::new(Arc::clone(directory), site, verifier.clone(), entropy),
+            core: Core::new(Arc::clone(directory), site, super::new_verifier(), entropy),
             outputs: Vec::new(),
             next_poll: None,
             session: Session::new(key("user", number), directory.cluster, &link.key),

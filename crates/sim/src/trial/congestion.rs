@@ -1,0 +1,239 @@
+//! Trials in which a link or a processor is the limit: one ring at f = 2, and saves of 4 KiB.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use keel_client::core::Recency;
+use keel_proof::{Condition, Key, ServerId, SiteId};
+
+use super::figures::{excess, p99};
+use super::{HOME, RING, WARM_UP};
+use crate::{Ask, Call, CallId, Capacity, Detail, Processors, Shape, Sim, SiteLink};
+
+pub(super) const SAVE_BYTES: usize = 4096;
+const FILES: usize = 2000;
+const PLAIN: Recency = Recency::Within(Duration::from_secs(10));
+
+/// The light user saves this often from the home site, with a client of its own, in every trial.
+const LIGHT_SAVES_PER_S: u32 = 40;
+
+/// The load is offered in steps of this length.
+const TICK: Duration = Duration::from_millis(1);
+
+/// When a fault begins, after the start of the load.
+const FAULT_AT: Duration = Duration::from_secs(4);
+
+/// The span over which the worst copies, and the recovery, are judged.
+const SPAN: Duration = Duration::from_secs(5);
+
+#[derive(Clone, Copy, Debug)]
+pub struct Congestion {
+    pub links: Capacity,
+    pub processors: Processors,
+    /// Separate clients at each site, besides the light user's.
+    pub clients_a_site: usize,
+    pub load: Load,
+    /// Whether the load grows to its full size before the trial begins. If not, the ring is idle until then.
+    pub ramps_up: bool,
+    pub fault: Option<Upset>,
+    pub length: Duration,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub enum Load {
+    /// Whatever the answers. Four saves in five come from the home site. Reads go to a secondary at each site.
+    Steady { saves_per_s: u32, reads_per_s: u32 },
+    /// The clients of the home site keep this many saves open between them.
+    BulkCopy { open: usize },
+}
+
+#[derive(Clone, Copy, Debug)]
+pub enum Upset {
+    AllServersPause(Duration),
+    /// To the end of the trial.
+    HomeDegraded(SiteLink),
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct CongestionFigures {
+    /// The saves that were answered while the load lasted, a second.
+    pub goodput: f64,
+    /// The saves that ended without an outcome, or were still open 5 s after the load.
+    pub unanswered: usize,
+    /// The 99th percentile of all saves, and of the light user's. An unanswered save counts with its wait so far.
+    pub excess: Duration,
+    pub light_excess: Duration,
+    /// While the load lasted, or grew.
+    pub leaders_replaced: usize,
+    /// From the fault until the first of those. `None` if that came before the fault.
+    pub replaced_after: Option<Duration>,
+    /// How often a save's content was sent before its certificate, as a multiple of the least, which is 3f+1.
+    /// The second is of the saves that began in the worst 5 s.
+    pub copies: f64,
+    pub worst_copies: f64,
+    /// From the fault's end until the saves of 5 s have at most twice the p99 excess of those before the fault.
+    pub recovery: Option<Duration>,
+    /// The part of the time that the home leader's `ring` thread was busy.
+    pub ring_thread: f64,
+}
+
+/// A trial under way.
+struct Run {
+    trial: Congestion,
+    sim: Sim,
+    /// Of a bulk copy.
+    open: BTreeSet<CallId>,
+    leader: ServerId,
+    /// When the leader changed.
+    replacements: Vec<Duration>,
+}
+
+impl Congestion {
+    pub fn run(self, home: &str, seed: u64, detail: Detail) -> CongestionFigures {
+        let sim = Sim::new(seed, self.shape(home), detail);
+        let mut run = Run { trial: self, sim, open: BTreeSet::new(), leader: HOME, replacements: Vec::new() };
+        let ramp = WARM_UP.div_duration_f64(TICK) as u32;
+        (0..ramp).for_each(|tick| run.tick(f64::from(tick * u32::from(self.ramps_up)) / f64::from(ramp)));
+
+        let (began, spent) = (run.sim.now(), run.sim.ring_thread_time(HOME));
+        while run.sim.now() < began + self.length {
+            self.fault.inspect(|fault| fault.act(run.sim.now() - began, &mut run.sim));
+            run.tick(1.0);
+        }
+        let ring_thread = (run.sim.ring_thread_time(HOME) - spent).div_duration_f64(self.length);
+        run.sim.run_for(SPAN);
+        assert_eq!(run.sim.check_servers(), Ok(()), "{self:?}");
+        CongestionFigures { ring_thread, ..run.measure(began) }
+    }
+
+    fn shape(self, home: &str) -> Shape {
+        let mut shape = Shape::tidewater(home);
+        if matches!(self.load, Load::Steady { reads_per_s: 1.., .. }) {
+            shape.secondaries = (0..shape.sites() as u16).map(SiteId).collect();
+        }
+        let users_a_site = 1 + self.clients_a_site;
+        Shape { links: Some(self.links), processors: Some(self.processors), users_a_site, ..shape }
+    }
+}
+
+impl Upset {
+    fn act(self, since_start: Duration, sim: &mut Sim) {
+        let servers = sim.shape.servers().into_iter();
+        match (self, since_start.checked_sub(FAULT_AT)) {
+            (Self::AllServersPause(_), Some(Duration::ZERO)) => servers.for_each(|server| sim.pause(server)),
+            (Self::AllServersPause(length), Some(since)) if since == length => {
+                servers.for_each(|server| sim.resume(server));
+            }
+            (Self::HomeDegraded(link), Some(Duration::ZERO)) => {
+                sim.degrade(SiteId(HOME.0 as u16), Some(link))
+            }
+            _ => {}
+        }
+    }
+}
+
+impl Run {
+    /// Offers this share of the load, and the light user's saves, for one tick.
+    fn tick(&mut self, share: f64) {
+        let home = HOME.0 as usize;
+        for _ in 0..self.arrivals(LIGHT_SAVES_PER_S.into()) {
+            self.save(home);
+        }
+        match self.trial.load {
+            Load::Steady { saves_per_s, reads_per_s } => {
+                for _ in 0..self.arrivals(share * f64::from(saves_per_s)) {
+                    let site = if self.sim.dice.percent(80) { home } else { self.any_site() };
+                    let client = self.any_client(site);
+                    self.save(client);
+                }
+                for _ in 0..self.arrivals(share * f64::from(reads_per_s)) {
+                    let (site, file) = (self.any_site(), self.any_file());
+                    let client = self.any_client(site);
+                    self.sim.ask(client, Ask::read(file, PLAIN));
+                }
+            }
+            Load::BulkCopy { open } => {
+                self.open.retain(|call| self.sim.history.call(*call).ended.is_none());
+                while (self.open.len() as f64) < share * open as f64 {
+                    let client = self.any_client(home);
+                    let call = self.save(client);
+                    self.open.insert(call);
+                }
+            }
+        }
+        self.sim.run_for(TICK);
+        if std::mem::replace(&mut self.leader, self.sim.leader(RING)) != self.leader {
+            self.replacements.push(self.sim.now());
+        }
+    }
+
+    /// In one tick, at this mean rate a second.
+    fn arrivals(&mut self, per_s: f64) -> u32 {
+        let mean = per_s * TICK.as_secs_f64();
+        mean as u32 + u32::from(self.sim.dice.rarely(100.0 * mean.fract()))
+    }
+
+    fn save(&mut self, user: usize) -> CallId {
+        let save = Ask::Save(self.any_file(), self.sim.dice.bytes(SAVE_BYTES).into(), Condition::Always);
+        self.sim.ask(user, save)
+    }
+
+    fn any_file(&mut self) -> Key {
+        let number = self.sim.dice.below(FILES);
+        self.sim.file(&format!("file{number}"))
+    }
+
+    fn any_site(&mut self) -> usize {
+        self.sim.dice.below(self.sim.shape.sites())
+    }
+
+    fn any_client(&mut self, site: usize) -> usize {
+        site + self.sim.shape.sites() * (1 + self.sim.dice.below(self.trial.clients_a_site))
+    }
+
+    fn measure(&self, began: Duration) -> CongestionFigures {
+        let (sim, length) = (&self.sim, self.trial.length);
+        let saves = || sim.history.calls.iter().filter(|call| matches!(call.ask, Ask::Save(..)));
+        let begun = |from: Duration, to: Duration| {
+            saves().filter(move |call| (began + from..began + to).contains(&call.began.at))
+        };
+        let all = || begun(Duration::ZERO, length);
+        let answered_in_time = |call: &&Call| matches!(&call.ended, Some((ended, Ok(_))) if (began..began + length).contains(&ended.at));
+        let p99_excess = |from, to| p99(begun(from, to).map(|call| excess(sim, call)));
+        let copies = |from, to| {
+            let counts =
+                Vec::from_iter(begun(from, to).map(|call| sim.copies(call)).filter(|count| *count > 0));
+            f64::from(counts.iter().sum::<u32>()) / (counts.len().max(1) * sim.shape.sites()) as f64
+        };
+        let spans_from = |first: Duration| {
+            let starts = (0..).map(move |nth| first + Duration::from_millis(500) * nth);
+            starts.take_while(move |start| *start + SPAN <= length)
+        };
+        let recovery = |fault_ended: Duration| {
+            let bar = 2 * p99_excess(Duration::ZERO, FAULT_AT - Duration::from_secs(1));
+            Some(
+                spans_from(fault_ended).find(|start| p99_excess(*start, *start + SPAN) <= bar)? - fault_ended,
+            )
+        };
+        let overall_copies = copies(Duration::ZERO, length);
+        CongestionFigures {
+            goodput: saves().filter(answered_in_time).count() as f64 / length.as_secs_f64(),
+            unanswered: all().filter(|call| call.outcome().is_none()).count(),
+            excess: p99_excess(Duration::ZERO, length),
+            light_excess: p99(all()
+                .filter(|call| call.user == HOME.0 as usize)
+                .map(|call| excess(sim, call))),
+            leaders_replaced: self.replacements.len(),
+            replaced_after: self.replacements.first().and_then(|at| at.checked_sub(began + FAULT_AT)),
+            copies: overall_copies,
+            worst_copies: spans_from(Duration::ZERO)
+                .map(|start| copies(start, start + SPAN))
+                .fold(overall_copies, f64::max),
+            recovery: match self.trial.fault {
+                Some(Upset::AllServersPause(length)) => recovery(FAULT_AT + length),
+                _ => None,
+            },
+            ..CongestionFigures::default()
+        }
+    }
+}

@@ -1,0 +1,153 @@
+//! Each shortage of a link or a processor, with its bar.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use super::congestion::SAVE_BYTES;
+use super::table::{HOMES, each_seed, ms};
+use super::{Congestion, CongestionFigures, Load, Upset};
+use crate::{Capacity, Detail, Processors, SiteLink};
+
+/// With these, a ring holds about [`SLOW_PROCESSORS_HOLD`] saves a second.
+const SLOW_PROCESSORS: Processors = Processors { slowdown: 8 };
+const SLOW_PROCESSORS_HOLD: u32 = 1500;
+
+#[derive(Clone, Copy)]
+pub struct CongestionRow {
+    pub name: &'static str,
+    pub trial: Congestion,
+    pub bar: fn(&CongestionFigures) -> bool,
+}
+
+/// The saves a second that a leader's link allows, if it sends each one's content to six members and nothing else.
+fn link_holds(mbit_s: u64) -> f64 {
+    (mbit_s * 1_000_000 / 8) as f64 / (6 * SAVE_BYTES) as f64
+}
+
+fn is_calm(it: &CongestionFigures) -> bool {
+    it.leaders_replaced == 0 && it.unanswered == 0
+}
+
+fn copies_at(mbit_s: u64, it: &CongestionFigures) -> bool {
+    is_calm(it) && it.goodput >= 0.6 * link_holds(mbit_s) && it.light_excess <= ms(200)
+}
+
+fn recovers(it: &CongestionFigures) -> bool {
+    it.recovery.is_some_and(|time| time <= ms(10_000)) && it.worst_copies <= 2.5 && it.unanswered == 0
+}
+
+pub fn congestion_rows() -> Vec<CongestionRow> {
+    let saves = |saves_per_s| Load::Steady { saves_per_s, reads_per_s: 0 };
+    let narrow = |mbit_s| Capacity { primary_mbit_s: Some(mbit_s), ..Capacity::default() };
+    let lossy =
+        |loss_percent| Capacity { site: SiteLink { mbit_s: None, loss_percent }, ..Capacity::default() };
+    let usual = Congestion {
+        links: Capacity::default(),
+        processors: Processors { slowdown: 1 },
+        clients_a_site: 4,
+        load: saves(1000),
+        ramps_up: true,
+        fault: None,
+        length: Duration::from_secs(10),
+    };
+    let campus = Congestion { links: Capacity { primary_mbit_s: Some(1000), ..lossy(0.01) }, ..usual };
+    let bulk_copy =
+        |mbit_s| Congestion { links: narrow(mbit_s), load: Load::BulkCopy { open: 2048 }, ..usual };
+    let full_link = |saves_per_s| Congestion { links: narrow(100), load: saves(saves_per_s), ..usual };
+    let full_cores =
+        |saves_per_s| Congestion { processors: SLOW_PROCESSORS, load: saves(saves_per_s), ..usual };
+    let crowd = Congestion {
+        clients_a_site: 170,
+        load: Load::Steady { saves_per_s: 500, reads_per_s: 1000 },
+        ..campus
+    };
+    let stampede = Congestion { fault: Some(Upset::AllServersPause(ms(2000))), length: ms(21_000), ..crowd };
+    let degraded = Upset::HomeDegraded(SiteLink { mbit_s: Some(100), loss_percent: 1.0 });
+    let row = |name, trial, bar| CongestionRow { name, trial, bar };
+    vec![
+        row(
+            "links: campus",
+            campus,
+            (|it| is_calm(it) && it.excess <= ms(100)) as fn(&CongestionFigures) -> bool,
+        ),
+        row("links: 0.1% lost", Congestion { links: lossy(0.1), ..usual }, |it| {
+            is_calm(it) && it.excess <= ms(150)
+        }),
+        row("links: 1% lost", Congestion { links: lossy(1.0), ..usual }, |it| {
+            is_calm(it) && it.excess <= ms(300)
+        }),
+        row("links: bulk copy at 500 Mbit/s", bulk_copy(500), |it| copies_at(500, it)),
+        row("links: bulk copy at 100 Mbit/s", bulk_copy(100), |it| copies_at(100, it)),
+        row("links: what 100 Mbit/s hold", full_link(300), is_calm),
+        row("links: four times what 100 Mbit/s hold", full_link(1200), |it| {
+            it.leaders_replaced == 0 && it.goodput >= 0.8 * 300.0
+        }),
+        row(
+            "links: step from idle",
+            Congestion { load: saves(2000), ramps_up: false, length: ms(2000), ..usual },
+            |it| is_calm(it) && it.excess <= ms(300),
+        ),
+        row(
+            "links: home degraded",
+            Congestion { fault: Some(degraded), length: ms(15_000), ..campus },
+            |it| {
+                it.leaders_replaced == 1
+                    && it.replaced_after.is_some_and(|time| time <= ms(5000))
+                    && it.unanswered == 0
+            },
+        ),
+        row("cores: what they hold", full_cores(SLOW_PROCESSORS_HOLD), is_calm),
+        row("cores: four times what they hold", full_cores(4 * SLOW_PROCESSORS_HOLD), |it| {
+            it.leaders_replaced == 0 && it.goodput >= 0.8 * f64::from(SLOW_PROCESSORS_HOLD)
+        }),
+        row("clients: 1,200", crowd, |it| is_calm(it) && it.copies <= 1.2),
+        row("clients: 1,200 and a pause", stampede, recovers),
+        row(
+            "clients: 1,200 and a pause, on slow cores",
+            Congestion { processors: SLOW_PROCESSORS, ..stampede },
+            recovers,
+        ),
+    ]
+}
+
+impl CongestionRow {
+    pub fn run(&self, seed: u64, detail: Detail) -> CongestionFigures {
+        self.trial.run(HOMES[seed as usize % HOMES.len()], seed, detail)
+    }
+}
+
+/// A line for each row and seed. Returns whether every trial met its bar.
+pub fn congestion_table(rows: &[CongestionRow], seeds: Range<u64>, threads: usize) -> bool {
+    println!(
+        "| | seed | saves a second | unanswered | p99 excess, ms | the light user's | leaders replaced \
+         | copies, times the least; in the worst 5 s | recovery, s | ring thread | |"
+    );
+    println!("|---|---|---|---|---|---|---|---|---|---|---|");
+    let trials: Vec<_> = rows.iter().flat_map(|row| seeds.clone().map(move |seed| (row, seed))).collect();
+    let run = |nth| {
+        let (row, seed) = trials[nth as usize];
+        row.run(seed, Detail::Nothing)
+    };
+    let mut met = true;
+    for ((row, seed), (_, figures)) in trials.iter().zip(each_seed(0..trials.len() as u64, threads, run)) {
+        met &= (row.bar)(&figures);
+        println!("| {} | {seed} | {}", row.name, cells(row, &figures));
+    }
+    met
+}
+
+fn cells(row: &CongestionRow, figures: &CongestionFigures) -> String {
+    let CongestionFigures { goodput, unanswered, leaders_replaced, copies, worst_copies, .. } = figures;
+    let [excess, light_excess] = [figures.excess, figures.light_excess].map(|it| it.as_millis());
+    let recovery = match (figures.recovery, row.trial.fault) {
+        (Some(time), _) => format!("{:.1}", time.as_secs_f64()),
+        (None, Some(Upset::AllServersPause(_))) => "none".into(),
+        (None, _) => String::new(),
+    };
+    format!(
+        "{goodput:.0} | {unanswered} | {excess} | {light_excess} | {leaders_replaced} | {copies:.2}; {worst_copies:.2} \
+         | {recovery} | {:.0}% | {} |",
+        100.0 * figures.ring_thread,
+        if (row.bar)(figures) { "" } else { "missed" },
+    )
+}

@@ -1,0 +1,302 @@
+//! Links with a capacity and a queue, and the TCP connections that share them.
+//!
+//! - A limited link has one first-in, first-out queue, in which votes wait like everything else. While the queue
+//!   is full, the connections take turns at the room that comes free. That stands for the fair shares that TCP
+//!   reaches by losing packets there.
+//! - A lost packet arrives a round trip late, and holds up the bytes behind it. It does not shrink the window,
+//!   so the congestion control is nearer to BBR than to Reno.
+
+mod connection;
+#[cfg(test)]
+mod tests;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use keel_proof::SiteId;
+use keel_wire::Lane;
+
+use super::Node;
+use crate::Dice;
+use connection::Connection;
+
+/// Of an ordinary packet, with an MTU of 1,500 bytes.
+const PAYLOAD_BYTES: u64 = 1448;
+const HEADER_BYTES: u64 = 66;
+
+/// The most that a connection puts in a link's queue in one turn.
+const TURN_BYTES: u64 = 8 * PAYLOAD_BYTES;
+
+/// The `[network]` table of the lab. Each limit applies to each direction.
+#[derive(Clone, Copy, Debug)]
+pub struct Capacity {
+    /// Each primary's own link, for all of its traffic.
+    pub primary_mbit_s: Option<u64>,
+    /// Each site's link to the other sites.
+    pub site: SiteLink,
+    /// How long a full queue takes to drain.
+    pub queue: Duration,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct SiteLink {
+    pub mbit_s: Option<u64>,
+    /// Of the packets between two sites. The worse of their two links counts.
+    pub loss_percent: f64,
+}
+
+/// One end of a connection.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct End {
+    pub node: Node,
+    pub site: SiteId,
+    pub is_primary: bool,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Route {
+    pub from: End,
+    pub to: End,
+    pub lane: Lane,
+    /// One way, with empty queues.
+    pub delay: Duration,
+}
+
+/// What the links plan for later. Each is to be handed back to [`Links::resume`] when it is due.
+pub enum Step {
+    /// These bytes have come as far as this hop.
+    Reach(ConnectionId, Hop, u64),
+    Acknowledge(ConnectionId, u64),
+    /// The link's full queue has room again.
+    Refill(LinkId),
+}
+
+pub enum Outcome<T> {
+    Later(Duration, Step),
+    Arrived(T),
+}
+
+/// The places that bytes pass, in order. The first two and the next two are a route's delay apart.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Hop {
+    SendersLink,
+    SendersSite,
+    ReceiversSite,
+    ReceiversLink,
+    /// The receiver's kernel, where bytes wait for any that were lost before them.
+    Reassembly,
+    Receiver,
+}
+
+/// One direction of a primary's link or of a site's, named by the hop that it is on a route.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct LinkId(Hop, SiteId, Option<Node>);
+
+/// Never used again, so that the steps of a broken connection find nothing.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct ConnectionId(u64);
+
+/// Carries messages of type `T`.
+pub struct Links<T> {
+    capacity: Capacity,
+    degraded: BTreeMap<SiteId, SiteLink>,
+    routes: BTreeMap<Route, ConnectionId>,
+    connections: BTreeMap<ConnectionId, Connection<T>>,
+    opened: u64,
+    links: BTreeMap<LinkId, Link>,
+    dice: Dice,
+}
+
+#[derive(Default)]
+struct Link {
+    /// When its queue will be empty.
+    drained_at: Duration,
+    /// The bytes that wait for room in the queue, and whose turn is next.
+    waiting: BTreeMap<ConnectionId, u64>,
+    turns: VecDeque<ConnectionId>,
+}
+
+impl Default for Capacity {
+    /// No limit and no loss, which leaves the order of messages, the windows and the outboxes.
+    fn default() -> Self {
+        Self { primary_mbit_s: None, site: SiteLink::default(), queue: Duration::from_millis(100) }
+    }
+}
+
+impl<T> Links<T> {
+    pub fn new(capacity: Capacity, dice: Dice) -> Self {
+        let (degraded, routes, connections, links) = Default::default();
+        Self { capacity, degraded, routes, connections, opened: 0, links, dice }
+    }
+
+    /// With `None`, the site's link is as it was at first.
+    pub fn degrade(&mut self, site: SiteId, link: Option<SiteLink>) {
+        self.degraded.insert(site, link.unwrap_or(self.capacity.site));
+    }
+
+    /// Breaks the node's connections, and loses what is in them.
+    pub fn disconnect(&mut self, node: Node) {
+        for (_, id) in self.routes.extract_if(.., |route, _| route.from.node == node || route.to.node == node)
+        {
+            self.connections.remove(&id);
+        }
+    }
+
+    /// Returns false if the message was dropped, because the outbox is full.
+    pub fn send(
+        &mut self,
+        now: Duration,
+        route: Route,
+        bytes: u64,
+        message: T,
+        out: &mut Vec<Outcome<T>>,
+    ) -> bool {
+        let id = *self.routes.entry(route).or_insert_with(|| {
+            self.opened += 1;
+            ConnectionId(self.opened)
+        });
+        let connection = self.connections.entry(id).or_insert_with(|| Connection::new(route));
+        let has_room = connection.write(now, bytes, message);
+        self.fill_window(now, id, out);
+        has_room
+    }
+
+    pub fn resume(&mut self, now: Duration, step: Step, out: &mut Vec<Outcome<T>>) {
+        match step {
+            Step::Reach(id, hop, bytes) => self.reach(now, id, hop, bytes, out),
+            Step::Refill(link) => self.refill(now, link, out),
+            Step::Acknowledge(id, bytes) => {
+                self.connections.entry(id).and_modify(|connection| connection.acknowledge(bytes));
+                self.fill_window(now, id, out);
+            }
+        }
+    }
+
+    fn fill_window(&mut self, now: Duration, id: ConnectionId, out: &mut Vec<Outcome<T>>) {
+        let mut bytes = self.connections.get_mut(&id).map_or(0, |connection| connection.send_allowed(now));
+        while bytes > 0 {
+            let segment = bytes.min(TURN_BYTES);
+            bytes -= segment;
+            self.reach(now, id, Hop::SendersLink, segment, out);
+        }
+    }
+
+    fn reach(&mut self, now: Duration, id: ConnectionId, hop: Hop, bytes: u64, out: &mut Vec<Outcome<T>>) {
+        let Some(route) = self.connections.get(&id).map(|connection| connection.route) else { return };
+        match (hop, route.link_at(hop).filter(|link| self.mbit_s(*link).is_some())) {
+            (Hop::Receiver, _) => self.receive(id, bytes, out),
+            (Hop::Reassembly, _) => {
+                let wait = self.wait_for_lost_packets(now, id, route, bytes);
+                self.move_on(now, wait, id, hop, bytes, out);
+            }
+            (_, None) => self.move_on(now, Duration::ZERO, id, hop, bytes, out),
+            (_, Some(link)) => {
+                let Link { waiting, turns, .. } = self.links.entry(link).or_default();
+                let is_refill_planned = !turns.is_empty();
+                turns.extend((!waiting.contains_key(&id)).then_some(id));
+                *waiting.entry(id).or_default() += bytes;
+                if !is_refill_planned {
+                    self.refill(now, link, out);
+                }
+            }
+        }
+    }
+
+    /// Has bytes leave a hop after `wait`.
+    fn move_on(
+        &mut self,
+        now: Duration,
+        wait: Duration,
+        id: ConnectionId,
+        hop: Hop,
+        bytes: u64,
+        out: &mut Vec<Outcome<T>>,
+    ) {
+        let Some(Connection { route, .. }) = self.connections.get(&id) else { return };
+        let (next, delay) = match hop {
+            Hop::SendersLink => (Hop::SendersSite, wait),
+            Hop::SendersSite => (Hop::ReceiversSite, wait + route.delay),
+            Hop::ReceiversSite => (Hop::ReceiversLink, wait),
+            Hop::ReceiversLink => (Hop::Reassembly, wait),
+            Hop::Reassembly | Hop::Receiver => (Hop::Receiver, wait),
+        };
+        if delay.is_zero() {
+            self.reach(now, id, next, bytes, out);
+        } else {
+            out.push(Outcome::Later(delay, Step::Reach(id, next, bytes)));
+        }
+    }
+
+    /// Moves waiting bytes into the link's queue, until the queue is full.
+    fn refill(&mut self, now: Duration, link: LinkId, out: &mut Vec<Outcome<T>>) {
+        let (mbit_s, queue) = (self.mbit_s(link).unwrap_or(u64::MAX), self.capacity.queue);
+        loop {
+            let Link { drained_at, waiting, turns } = self.links.entry(link).or_default();
+            if !turns.is_empty() && *drained_at > now + queue {
+                return out.push(Outcome::Later(*drained_at - now - queue, Step::Refill(link)));
+            }
+            let Some(id) = turns.pop_front() else { return };
+            let all = waiting.remove(&id).unwrap_or_default();
+            let bytes = all.min(TURN_BYTES);
+            if all > bytes {
+                waiting.insert(id, all - bytes);
+                turns.push_back(id);
+            }
+            let bits = 8 * (bytes + HEADER_BYTES * bytes.div_ceil(PAYLOAD_BYTES));
+            *drained_at = now.max(*drained_at) + Duration::from_nanos(1000 * bits / mbit_s);
+            let wait = *drained_at - now;
+            self.move_on(now, wait, id, link.0, bytes, out);
+        }
+    }
+
+    fn wait_for_lost_packets(
+        &mut self,
+        now: Duration,
+        id: ConnectionId,
+        route: Route,
+        bytes: u64,
+    ) -> Duration {
+        let [here, there] = [route.from.site, route.to.site].map(|site| self.site_link(site).loss_percent);
+        let loss_percent = if route.from.site == route.to.site { 0.0 } else { here.max(there) };
+        let mut losses =
+            |_| std::iter::repeat_with(|| self.dice.rarely(loss_percent)).take_while(|lost| *lost).count();
+        let most_losses = (0..bytes.div_ceil(PAYLOAD_BYTES)).map(&mut losses).max().unwrap_or(0);
+        let Some(Connection { in_order_at, .. }) = self.connections.get_mut(&id) else {
+            return Duration::ZERO;
+        };
+        *in_order_at = (*in_order_at).max(now + route.round_trip() * most_losses as u32);
+        *in_order_at - now
+    }
+
+    fn receive(&mut self, id: ConnectionId, bytes: u64, out: &mut Vec<Outcome<T>>) {
+        let Some(connection) = self.connections.get_mut(&id) else { return };
+        out.extend(connection.receive(bytes).map(Outcome::Arrived));
+        out.push(Outcome::Later(connection.route.delay, Step::Acknowledge(id, bytes)));
+    }
+
+    fn mbit_s(&self, LinkId(_, site, primary): LinkId) -> Option<u64> {
+        if primary.is_some() { self.capacity.primary_mbit_s } else { self.site_link(site).mbit_s }
+    }
+
+    fn site_link(&self, site: SiteId) -> SiteLink {
+        self.degraded.get(&site).copied().unwrap_or(self.capacity.site)
+    }
+}
+
+impl Route {
+    fn round_trip(self) -> Duration {
+        2 * self.delay
+    }
+
+    fn link_at(self, hop: Hop) -> Option<LinkId> {
+        let own = |end: End| end.is_primary.then_some(LinkId(hop, end.site, Some(end.node)));
+        let of_site = |end: End| (self.from.site != self.to.site).then_some(LinkId(hop, end.site, None));
+        match hop {
+            Hop::SendersLink => own(self.from),
+            Hop::SendersSite => of_site(self.from),
+            Hop::ReceiversSite => of_site(self.to),
+            Hop::ReceiversLink => own(self.to),
+            Hop::Reassembly | Hop::Receiver => None,
+        }
+    }
+}

@@ -1,0 +1,63 @@
+//! What each piece of work costs a saturated server. `journal/finite-links-and-processors.md` has the sources.
+
+use std::time::Duration;
+
+use keel_machine::Action;
+use keel_proof::Work;
+
+use crate::world::traffic::size_of;
+
+const SIGNATURE_CHECK_NS: u64 = 27_000;
+const SEAL_CHECK_NS: u64 = 10_000;
+const SIGNING_NS: u64 = 19_000;
+const HASH_NS: u64 = 150;
+const HASHED_KIB_NS: u64 = 250;
+const MAP_EDIT_NS: u64 = 3_000;
+
+/// On a part's thread: taking an input or being polled, carrying out an action, and encoding what is sent.
+const STEP_NS: u64 = 1_000;
+const ACTION_NS: u64 = 1_000;
+const ENCODED_KIB_NS: u64 = 900;
+
+/// On the network's threads, for each message sent or received: system calls, TCP, TLS and decoding.
+const MESSAGE_NS: u64 = 5_000;
+const MESSAGE_KIB_NS: u64 = 1_500;
+const NETWORK_THREADS: u32 = 2;
+
+#[derive(Clone, Copy, Debug)]
+pub struct Processors {
+    /// How many times slower they are than those that were measured. Slow ones are filled by a load that is
+    /// cheap to simulate.
+    pub slowdown: u32,
+}
+
+impl Processors {
+    /// How long a part's thread takes to do this work, and to carry out the actions that came of it.
+    pub(super) fn on_a_part(self, work: Work, actions: &[Action]) -> Duration {
+        let beyond_the_least = |action: &Action| match action {
+            Action::Send(_, message) | Action::Broadcast(_, message) => {
+                ENCODED_KIB_NS * size_of(message) / 1024
+            }
+            Action::Sign(..) => SIGNING_NS,
+            _ => 0,
+        };
+        let acting: u64 = actions.iter().map(|action| ACTION_NS + beyond_the_least(action)).sum();
+        Duration::from_nanos(STEP_NS + nanoseconds(work) + acting) * self.slowdown
+    }
+
+    /// How long the network's threads together take to do this work, and to send or receive these messages.
+    pub(super) fn on_the_network(self, work: Work, messages: u64, bytes_each: u64) -> Duration {
+        let moving = messages * (MESSAGE_NS + MESSAGE_KIB_NS * bytes_each / 1024);
+        Duration::from_nanos(nanoseconds(work) + moving) * self.slowdown / NETWORK_THREADS
+    }
+}
+
+fn nanoseconds(work: Work) -> u64 {
+    let Work { signatures_checked, seals_checked, signatures_made, hashes, bytes_hashed, map_edits } = work;
+    SIGNATURE_CHECK_NS * signatures_checked
+        + SEAL_CHECK_NS * seals_checked
+        + SIGNING_NS * signatures_made
+        + HASH_NS * hashes
+        + HASHED_KIB_NS * bytes_hashed / 1024
+        + MAP_EDIT_NS * map_edits
+}

@@ -1,0 +1,95 @@
+//! A message's way from one node to another: first the faults of the network, and then its links.
+
+use std::time::Duration;
+
+use keel_machine::Peer;
+use keel_proof::{Role, SiteId};
+use keel_wire::reply::Reply;
+use keel_wire::{Lane, Message};
+
+use super::host::Side;
+use super::links::{End, Outcome, Route, Step};
+use super::{Detail, Happening, LOCAL_DELAY, Node, Sim};
+
+/// A frame's length, and the header and tag of a TLS record.
+const FRAMING_BYTES: u64 = 26;
+
+#[derive(Clone)]
+pub struct Envelope {
+    pub from: Peer,
+    /// From a twin that has been split off, which of the two it is.
+    pub side: Option<Side>,
+    pub to: Peer,
+    pub message: Message,
+}
+
+/// With how late the weather makes it, once it has crossed the links.
+pub type InTransit = (Envelope, Duration);
+
+impl Sim {
+    pub(super) fn send(&mut self, from: Peer, side: Option<Side>, to: Peer, message: Message) {
+        let (sender, receiver) = (self.node(from), self.node(to));
+        let Some((here, there)) = self.end(sender).zip(self.end(receiver)) else { return };
+        let delay = self.directory.delay(here.site, there.site).max(LOCAL_DELAY);
+        let route = Route { from: here, to: there, lane: lane_of(&message), delay };
+        let [first, second] = self.network.fate(sender, receiver, &message);
+        let arrow = if first.is_some() { "->" } else { "-x" };
+        self.say(Detail::Messages, format_args!("{sender} {arrow} {receiver} {message:?}"));
+        self.trace.mix((sender, receiver));
+        let envelope = Envelope { from, side, to, message };
+        if let Some(late) = second {
+            self.carry(route, envelope.clone(), late);
+        }
+        if let Some(late) = first {
+            self.carry(route, envelope, late);
+        }
+    }
+
+    fn carry(&mut self, route: Route, envelope: Envelope, late: Duration) {
+        let Some(links) = &mut self.links else {
+            return self.agenda.after(route.delay + late, Happening::Arrival(envelope));
+        };
+        let (bytes, mut outcomes) = (size_of(&envelope.message), Vec::new());
+        self.copies.count(&envelope.message, &self.witness);
+        if !links.send(self.agenda.now, route, bytes, (envelope, late), &mut outcomes) {
+            *self.rare.entry("dropped a message at a full outbox").or_default() += 1;
+        }
+        self.plan(outcomes);
+    }
+
+    pub(super) fn run_links(&mut self, step: Step) {
+        let mut outcomes = Vec::new();
+        self.links.as_mut().expect("links planned the step").resume(self.agenda.now, step, &mut outcomes);
+        self.plan(outcomes);
+    }
+
+    fn plan(&mut self, outcomes: Vec<Outcome<InTransit>>) {
+        for outcome in outcomes {
+            match outcome {
+                Outcome::Later(delay, step) => self.agenda.after(delay, Happening::Transit(step)),
+                Outcome::Arrived((envelope, late)) => self.agenda.after(late, Happening::Arrival(envelope)),
+            }
+        }
+    }
+
+    /// `None` for a server that a liar made up.
+    fn end(&self, node: Node) -> Option<End> {
+        let (site, is_primary): (SiteId, _) = match node {
+            Node::Server(id) => {
+                self.directory.servers.get(&id).map(|it| (it.site, it.role == Role::Primary))?
+            }
+            Node::User(user) => (self.users[user].site, false),
+        };
+        Some(End { node, site, is_primary })
+    }
+}
+
+/// On the wire.
+pub fn size_of(message: &Message) -> u64 {
+    FRAMING_BYTES + borsh::object_length(message).expect("counting bytes does not fail") as u64
+}
+
+/// A reply goes back on the connection that asked, and a slice is asked for on the bulk lane.
+fn lane_of(message: &Message) -> Lane {
+    if matches!(message, Message::Reply(_, Reply::Slice(_))) { Lane::Bulk } else { message.lane() }
+}
