@@ -4,8 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use keel_proof::catalog::in_runs;
-use keel_proof::{Command, Directory, Epoch, Mandate, Op, Order, RingId, SecretKey, ServerId, Verifier};
+use keel_proof::{Command, Directory, Epoch, Mandate, Order, RingId, SecretKey, ServerId, Verifier};
 use keel_wire::admin::{Instruction, Report};
 use keel_wire::reply::Reply;
 
@@ -95,13 +94,8 @@ impl<L: Line> Operator<L> {
 
     /// ⚠ Tells the catalog of a ring's newest epoch, so that clients stop believing its old members.
     pub async fn announce(&self, ring: &RingSurvey) -> Result<(), Error> {
-        // The catalog learns of an offshoot from its parent's successions, which come first.
-        for stretch in ring.lineage.since(Epoch(0)).chunk_by(|a, b| a.ring() == b.ring()) {
-            let Some(id) = stretch[0].ring().ok().filter(|id| *id != RingId::CATALOG) else { continue };
-            let news = stretch.iter().filter(|it| it.ends().is_ok_and(|epoch| epoch >= self.announced(id)));
-            for successions in in_runs(news.cloned().collect()) {
-                self.line.submit(Op::Announce { ring: id, successions }).await?;
-            }
+        for op in self.directory.unannounced(&ring.lineage) {
+            self.line.submit(op).await?;
         }
         Ok(())
     }

@@ -20,6 +20,11 @@ pub struct Certified<T> {
 }
 
 impl<T> Certified<T> {
+    /// What someone else needs in order to check the value.
+    pub fn evidence(&self) -> (Certificate, Proof) {
+        ((*self.certificate).clone(), self.proof.clone())
+    }
+
     /// Splits off the value, so that the evidence can go [`Self::with`] another form of it.
     pub(crate) fn split(self) -> (T, Certified<()>) {
         let Self { value, certificate, proof, age, server } = self;

@@ -102,16 +102,19 @@ pub enum Trouble {
 impl Error {
     pub fn class(&self) -> Class {
         match self {
-            Self::Invalid(_) | Self::Refused(Refusal::Invalid | Refusal::Latest) => Class::Usage,
+            Self::Invalid(_) | Self::Refused(Refusal::Invalid | Refusal::Latest | Refusal::HasHistory) => {
+                Class::Usage
+            }
             Self::NotFound(_) | Self::Gone(_) | Self::NoRing | Self::Refused(Refusal::NoProject) => {
                 Class::NotFound
             }
             Self::Conflict { .. }
             | Self::NameTaken(_)
-            | Self::Refused(Refusal::Outdated | Refusal::NotEmpty) => Class::Conflict,
+            | Self::Refused(Refusal::Outdated | Refusal::NotEmpty | Refusal::Cancelled) => Class::Conflict,
             Self::Unknown { .. }
             | Self::Expired
             | Self::Unfinished(_)
+            | Self::Refused(Refusal::Frozen)
             | Self::NotStored(_)
             | Self::Unavailable(_) => Class::Unavailable,
             Self::Denied | Self::Refused(Refusal::Denied | Refusal::Quota) => Class::Denied,

@@ -4,6 +4,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::limits::ENTRY_BYTES;
+use crate::removal::Removal;
 use crate::{Administrators, Answer, Blob, Committee, Cut, Invalid, Key, Metadata, Op, ProjectId, PublicKey};
 use crate::{RingId, RingPlan, Server, ServerId, Site, SiteId, Succession, Time, encode};
 
@@ -32,6 +33,7 @@ pub enum Record {
         order: Blob,
     },
     Invitation(Invitation),
+    Removal(Removal),
 }
 
 /// The newest epoch of a ring that the catalog has been shown. Whoever knows it believes no earlier one.
@@ -147,6 +149,7 @@ impl Record {
             Self::Announcement(announcement) => announcement_key(announcement.committee.ring),
             Self::Rotation { generation, .. } => rotation_key(*generation),
             Self::Invitation(invitation) => invitation_key(&invitation.ticket),
+            Self::Removal(removal) => removal_key(removal.project),
             Self::Ring(plan) => ring_key(plan.ring),
             Self::User(user) => user_key(&user.key),
             Self::Project(project) => project_key(&project.name),
@@ -188,6 +191,10 @@ pub fn user_key(user: &PublicKey) -> Key {
 
 pub fn project_key(name: &str) -> Key {
     key(format!("projects/{name}"))
+}
+
+pub fn removal_key(project: ProjectId) -> Key {
+    key(format!("removals/{project}"))
 }
 
 fn key(path: String) -> Key {

@@ -6,9 +6,9 @@ use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::catalog::{Announcement, Record};
+use crate::catalog::{Announcement, Record, in_runs};
 use crate::{Administrators, ClusterId, Committee, Document, Founding, Hash, Invalid, Key, Lineage, Order};
-use crate::{Placement, RingId, Role, Server, ServerId, Site, SiteId, Succession, Verifier};
+use crate::{Epoch, Op, Placement, RingId, Role, Server, ServerId, Site, SiteId, Succession, Verifier};
 
 /// Assumed between sites whose round trip nobody configured.
 const DEFAULT_ROUND_TRIP_MS: u16 = 150;
@@ -105,7 +105,7 @@ impl Directory {
             Record::Rotation { generation, order } => {
                 self.rotations.extend(borsh::from_slice(&order).ok().map(|order| (generation, order)));
             }
-            Record::User(_) | Record::Project(_) | Record::Invitation(_) => return,
+            Record::User(_) | Record::Project(_) | Record::Invitation(_) | Record::Removal(_) => return,
         }
         self.amendments.insert(record.key(), record);
         self.placements = self.sites.keys().map(|site| (*site, OnceLock::new())).collect();
@@ -133,6 +133,20 @@ impl Directory {
     ) -> Result<Lineage, Invalid> {
         let founded = self.lineage(ring.founded()).ok_or(Invalid::Malformed("no such ring was founded"))?;
         founded.trace(verifier, ring, successions)
+    }
+
+    /// The operations that tell the catalog of the epochs in this lineage that it had not announced when it was read.
+    pub fn unannounced(&self, lineage: &Lineage) -> Vec<Op> {
+        let mut ops = Vec::new();
+        // The catalog learns of an offshoot from its parent's successions, which come first.
+        for stretch in lineage.since(Epoch(0)).chunk_by(|a, b| a.ring() == b.ring()) {
+            let Some(ring) = stretch[0].ring().ok().filter(|ring| *ring != RingId::CATALOG) else { continue };
+            let announced = self.announcements.get(&ring).map_or(Epoch(0), |known| known.committee.epoch);
+            let news = stretch.iter().filter(|it| it.ends().is_ok_and(|epoch| epoch >= announced));
+            let runs = in_runs(news.cloned().collect());
+            ops.extend(runs.into_iter().map(|successions| Op::Announce { ring, successions }));
+        }
+        ops
     }
 
     /// The ring in which this key's project was born.

@@ -9,6 +9,7 @@ pub mod catalog;
 pub mod content;
 pub mod limits;
 pub mod map;
+pub mod removal;
 pub mod state;
 
 mod blob;

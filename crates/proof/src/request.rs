@@ -11,6 +11,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use crate::catalog::Fact;
 use crate::content::Content;
 use crate::limits::{INLINE_BYTES, METADATA_BYTES, PATH_BYTES};
+use crate::removal::{FreezeProof, History};
 use crate::{
     ClusterId, Epoch, Hash, Invalid, Key, Metadata, Order, PublicKey, Receipt, RequestId, SecretKey,
 };
@@ -44,7 +45,7 @@ pub enum Op {
     Share {
         grants: Vec<(PublicKey, Option<Right>)>,
     },
-    /// Brings one of the catalog's records into the ring: a new project, or a revoked user.
+    /// Brings one of the catalog's records into the ring: a new project, a revoked user, or a decision on a removal.
     Import(Box<Fact>),
     /// Carries the administrators' order.
     Order(Box<Order>),
@@ -78,8 +79,8 @@ pub enum Op {
     Configure(Vec<Setting>),
     /// An owner removes one old version of the file.
     Erase(VersionNumber),
-    /// An owner ends a project that has no live files, and with it all old versions and rights.
-    Close,
+    /// An owner freezes this ring's part of a project that has no live files, so that it can be removed.
+    Freeze(History),
     /// A member asks, under its identity key, for the split that the administrators have ordered.
     Split(Box<Mandate>),
     /// A member of the catalog names, under its identity key, its voting key and those that are to follow it.
@@ -96,6 +97,11 @@ pub enum Op {
         revision: u64,
         grants: Vec<(PublicKey, Option<Right>)>,
     },
+    /// An owner shows the catalog the next ring that has frozen the project whose record is at the request's key.
+    /// The last ring commits the removal, and frees the name.
+    Remove(Box<FreezeProof>),
+    /// A writer has the catalog cancel the attempt for which a ring has frozen the project.
+    CancelRemoval(Box<FreezeProof>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -166,6 +172,12 @@ pub enum Refusal {
     Latest,
     #[error("the project still has files; delete them first")]
     NotEmpty,
+    #[error("the project still keeps old versions")]
+    HasHistory,
+    #[error("the project is being removed")]
+    Frozen,
+    #[error("someone changed the project while it was being removed, so it stays")]
+    Cancelled,
 }
 
 /// As a person passes it around: `ID@EXPIRY`.

@@ -1,6 +1,6 @@
-//! The catalog's own rules. The administrators publish any record. An enrolled user creates and deletes
-//! the records of their own projects. An invitation's holder enrols one key, and anyone may show that a
-//! ring has a new epoch. Nothing else writes here.
+//! The catalog's own rules. The administrators publish any record. An enrolled user creates the records
+//! of their own projects, which only a [removal](crate::removal) deletes. An invitation's holder enrols one key,
+//! and anyone may show that a ring has a new epoch. Nothing else writes here.
 
 use std::collections::BTreeSet;
 
@@ -47,11 +47,7 @@ impl Execution {
         let enrolled = matches!(self.record(&user_key(author))?, Some(Record::User(user)) if !user.revoked);
         require(enrolled, Refusal::Denied)?;
         let own = |record: &Record| matches!(record, Record::Project(project) if project.owner == *author);
-        // Its metadata would be taken for a record.
-        require(!matches!(op, Op::Mark { .. }), Refusal::Denied)?;
-        let Op::Save { condition, content, metadata } = op else {
-            return require(self.record(key)?.as_ref().is_none_or(own), Refusal::Denied);
-        };
+        let Op::Save { condition, content, metadata } = op else { return Err(Refusal::Denied.into()) };
         let record = Record::from_metadata(metadata).filter(own).ok_or(Refusal::Denied)?;
         require(*condition == Condition::Absent && record.key() == *key, Refusal::Denied)?;
         require(*content == Content::of_chunk(&[]) && *metadata == record.to_metadata(), Refusal::Invalid)?;
@@ -89,13 +85,7 @@ impl Execution {
         successions: &[Succession],
     ) -> Step {
         require(request.key.project == ProjectId::CATALOG && ring != RingId::CATALOG, Refusal::Invalid)?;
-        let mut known = match self.record(&announcement_key(ring))? {
-            Some(Record::Announcement(known)) => known,
-            _ => {
-                let founded = self.plan_of(ring)?.ok_or(Refusal::Invalid)?;
-                Announcement { committee: founded.committee(request.cluster), cuts: Vec::new() }
-            }
-        };
+        let mut known = self.announcement_of(ring)?.ok_or(Refusal::Invalid)?;
         let (before, mut offshoots) = (known.committee.epoch, Vec::new());
         for succession in successions {
             let next = self.rules.verifier.succession(&known.committee, succession);
@@ -134,8 +124,22 @@ impl Execution {
         self.publish(id, request, &Record::Invitation(Invitation { expires: Time(0), ..invitation }))
     }
 
-    fn publish(&mut self, id: RequestId, request: &Request, record: &Record) -> Step {
+    /// The newest epoch of a ring that the catalog knows, which at first is the founders'.
+    pub(crate) fn announcement_of(&self, ring: RingId) -> Step<Option<Announcement>> {
+        if let Some(Record::Announcement(known)) = self.record(&announcement_key(ring))? {
+            return Ok(Some(known));
+        }
+        let founders = self.plan_of(ring)?.map(|plan| plan.committee(self.rules.committee.cluster));
+        Ok(founders.map(|committee| Announcement { committee, cuts: Vec::new() }))
+    }
+
+    pub(crate) fn publish(&mut self, id: RequestId, request: &Request, record: &Record) -> Step {
         Ok(put(&mut self.state, record, request.author, id, self.time)?)
+    }
+
+    /// Deletes the record at the request's key.
+    pub(crate) fn unpublish(&mut self, id: RequestId, request: &Request) -> Step {
+        self.write(id, request, Condition::Always, None, Default::default()).map(drop)
     }
 
     fn command_of<'a>(&self, administrators: &Administrators, order: &'a Order) -> Step<&'a Command> {
@@ -166,7 +170,7 @@ impl Execution {
             }
             Record::Invitation(invitation) => !invitation.ticket.is_weak(),
             // The catalog writes these itself.
-            Record::Announcement(_) | Record::Rotation { .. } => false,
+            Record::Announcement(_) | Record::Rotation { .. } | Record::Removal(_) => false,
             // A ring's founders are the root of its lineage, so they are never replaced.
             Record::Ring(plan) => self.is_sound(plan) && !self.has_ring(plan.ring)?,
             // The rings never forget a revocation, so the catalog does not either.
@@ -175,7 +179,10 @@ impl Execution {
                 !user.key.is_weak() && (user.revoked || !revoked)
             }
             Record::Project(project) => {
-                project.check().is_ok() && !project.owner.is_weak() && self.has_ring(project.id.born_in())?
+                project.check().is_ok()
+                    && !project.owner.is_weak()
+                    && self.has_ring(project.id.born_in())?
+                    && !self.removal_of(project.id)?.is_committed()
             }
         };
         require(sound && fits(record), Refusal::Invalid)

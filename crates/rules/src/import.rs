@@ -20,6 +20,9 @@ impl Execution {
             Some(Record::Project(project)) if project.id == request.key.project => {
                 self.create_project(project.id, project.owner)?;
             }
+            Some(Record::Removal(removal)) if removal.project == request.key.project => {
+                self.follow_removal(&removal)?;
+            }
             Some(Record::User(user)) if user.revoked => self.state.revoke(&user.key)?,
             _ => return Err(Refusal::Invalid.into()),
         }

@@ -15,6 +15,7 @@ mod files;
 mod import;
 mod join;
 mod rekey;
+mod removal;
 mod renewal;
 mod retention;
 mod settings;

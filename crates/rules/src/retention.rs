@@ -50,19 +50,6 @@ impl Execution {
         Ok(if erased { Outcome::Saved(VersionNumber(0)) } else { Outcome::Absent(VersionNumber(0)) })
     }
 
-    /// Ends a project that has no live files. It is left with no owner, and its id cannot be used again.
-    pub(crate) fn close(&mut self, request: &Request) -> Step {
-        self.authorize(request, Right::Own)?;
-        let project = request.key.project;
-        let mut ledger = self.ledger(project)?;
-        require(ledger.files == 0, Refusal::NotEmpty)?;
-        self.cancel_sweep(project, &mut ledger)?;
-        self.release(ledger.bytes());
-        self.ledgers.insert(project, Ledger::default());
-        self.state.clear_project(project)?;
-        Ok(self.state.set_note(Note::Owners(project), &0_u64)?)
-    }
-
     /// For a project that a split cuts in two. Each half gets half of the room that is left.
     pub(crate) fn halve_room(&mut self, project: ProjectId) -> Result<(), MissingNode> {
         let mut ledger = self.ledger(project)?;
@@ -102,7 +89,7 @@ impl Execution {
         Ok(())
     }
 
-    fn release(&mut self, bytes: u64) {
+    pub(crate) fn release(&mut self, bytes: u64) {
         self.released = self.released.saturating_add(bytes);
     }
 }

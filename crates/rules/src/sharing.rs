@@ -1,5 +1,5 @@
 //! Who may do what in a project. A project exists in a ring once it has an owner, and keeps one until
-//! it is closed.
+//! it is removed.
 
 use std::collections::BTreeMap;
 
@@ -9,7 +9,13 @@ use keel_proof::{ProjectId, PublicKey, Refusal, Request, Right};
 use crate::execution::{Execution, Step, require};
 
 impl Execution {
+    /// Every change to a project passes through here.
     pub(crate) fn authorize(&self, request: &Request, needed: Right) -> Step {
+        self.require_right(request, needed)?;
+        require(!self.ledger(request.key.project)?.frozen, Refusal::Frozen)
+    }
+
+    pub(crate) fn require_right(&self, request: &Request, needed: Right) -> Step {
         let project = request.key.project;
         if self.state.grant(project, &request.author)? >= Some(needed) {
             return require(!self.state.is_revoked(&request.author)?, Refusal::Denied);
@@ -40,7 +46,7 @@ impl Execution {
     }
 
     /// Does nothing to a project that is here already, so an old fact cannot bring back its first owner.
-    /// Nor does it bring back a project that was closed.
+    /// Nor does it bring back a project that was removed.
     pub(crate) fn create_project(&mut self, project: ProjectId, owner: PublicKey) -> Step {
         match self.state.note::<u64>(Note::Owners(project))? {
             Some(owners) => require(owners > 0, Refusal::Outdated),
@@ -62,7 +68,7 @@ impl Execution {
         Ok(self.state.set_note(Note::Owners(project), &owners)?)
     }
 
-    fn owners(&self, project: ProjectId) -> Step<u64> {
+    pub(crate) fn owners(&self, project: ProjectId) -> Step<u64> {
         Ok(self.state.note(Note::Owners(project))?.unwrap_or(0))
     }
 }

@@ -40,7 +40,7 @@ impl From<Error> for Failure {
             (Error::Refused(Refusal::Quota), _) => {
                 return Self::custom("QuotaExceeded", http::StatusCode::FORBIDDEN, error.to_string());
             }
-            (Error::Refused(Refusal::NotEmpty), _) => S3ErrorCode::BucketNotEmpty,
+            (Error::Refused(Refusal::NotEmpty | Refusal::HasHistory), _) => S3ErrorCode::BucketNotEmpty,
             (Error::NameTaken(_), _) => S3ErrorCode::BucketAlreadyExists,
             (_, Class::Usage) => S3ErrorCode::InvalidArgument,
             (_, Class::NotFound) => S3ErrorCode::NoSuchBucket,

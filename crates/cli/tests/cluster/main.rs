@@ -10,6 +10,7 @@ mod hostile_clients;
 mod large_files;
 mod operations;
 mod projects;
+mod removal;
 mod seats;
 mod settings;
 mod site_by_site;

@@ -78,6 +78,15 @@ impl Session {
         Ok(Prepared { key, shared: Arc::new(Signed { signed, bytes, receipts: Mutex::default() }) })
     }
 
+    /// The same update as a new request, for one that was refused. It is the same request however often it is made.
+    pub(crate) fn successor(&self, refused: &Prepared) -> Prepared {
+        let nonce = u64::from_le_bytes(std::array::from_fn(|index| refused.key.id.0.0[index]));
+        let request = Request { nonce, ..refused.request().clone() };
+        let (key, signed) = (request.request_key(), request.sign(&self.0.key));
+        let (bytes, receipts) = (refused.shared.bytes.clone(), refused.shared.receipts.lock().clone());
+        Prepared { key, shared: Arc::new(Signed { signed, bytes, receipts: Mutex::new(receipts) }) }
+    }
+
     pub fn floor(&self, ring: RingId) -> Floor {
         self.0.floors.lock().get(&ring).copied().unwrap_or_default()
     }

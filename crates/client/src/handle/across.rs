@@ -3,7 +3,7 @@
 //! The rings are found one by one: each certified head says where its range ends, and so where the next begins.
 //! A ring that splits after it has answered hands what it did on to both halves.
 
-use keel_proof::{Key, KeyRange, Op, Outcome, ProjectId, Refusal};
+use keel_proof::{Key, KeyRange, Op, Outcome, ProjectId};
 
 use super::User;
 use crate::{Certified, Error, Recency};
@@ -30,19 +30,14 @@ impl Certified<super::Page> {
 }
 
 impl User {
-    /// Submits an operation to each of a project's rings. The outcome is the last one's, or the first that failed.
-    pub async fn submit_to_project(&self, project: ProjectId, op: Op) -> Result<Certified<Outcome>, Error> {
-        self.submit_across(&KeyRange::of(project), op).await
-    }
-
-    /// As [`Self::submit_to_project`], for the rings of any range of keys.
+    /// Submits an operation to each ring that holds some of these keys. The outcome is the last one's, or the
+    /// first that failed.
     pub async fn submit_across(&self, range: &KeyRange, op: Op) -> Result<Certified<Outcome>, Error> {
         let mut key = range.start.clone();
         loop {
-            let outcome = self.submit(&self.prepare(key, op.clone())?).await?;
+            let outcome = self.submit_once(&self.prepare(key, op.clone())?).await?;
             key = outcome.certificate.head.range.end.clone();
-            let closed_before = op == Op::Close && outcome.value == Outcome::Refused(Refusal::NoProject);
-            if !range.contains(&key) || !(matches!(outcome.value, Outcome::Saved(_)) || closed_before) {
+            if !range.contains(&key) || outcome.saved().is_err() {
                 return Ok(outcome);
             }
         }

@@ -9,7 +9,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use keel_proof::catalog::{self, Fact, Project, Record};
 use keel_proof::{Answer, Condition, Epoch, Invalid, Key, Listed, Outcome, ProjectId, RingId};
-use keel_proof::{KeyRange, Op};
+use keel_proof::{KeyRange, Op, Right};
 use keel_proof::{SiteId, Succession, Version, VersionNumber};
 
 use super::{Client, Pick, User};
@@ -208,6 +208,10 @@ impl User {
             return Err(Error::NameTaken(project.name));
         }
         self.import(self.fact(key, found), &KeyRange::of(project.id)).await?;
+        // A project's creator may have handed it over since.
+        if self.right(project.id, Recency::NEVER_BACKWARD).await? != Some(Right::Own) {
+            return Err(Error::NameTaken(project.name));
+        }
         Ok(project)
     }
 
@@ -238,6 +242,16 @@ impl User {
         Ok(())
     }
 
+    /// Tells the catalog of every epoch of this ring that this client knows.
+    pub(super) async fn announce(&self, ring: RingId) -> Result<(), Error> {
+        self.client.refresh_layout().await?;
+        let lineage = self.client.driver().knowledge(|knowledge| knowledge.ring(ring).lineage.clone());
+        for op in self.client.directory().unannounced(&lineage) {
+            self.submit_once(&self.prepare(Key::new(ProjectId::CATALOG, ""), op)?).await?.saved()?;
+        }
+        Ok(())
+    }
+
     async fn records_under(&self, prefix: String, recency: Recency) -> Result<Records, Error> {
         let prefix = Key::new(ProjectId::CATALOG, prefix);
         let (mut records, mut from) = (Records::default(), Some(String::new()));
@@ -252,7 +266,7 @@ impl User {
         Ok(records)
     }
 
-    fn fact(&self, key: Key, found: Certified<Option<Version>>) -> Fact {
+    pub(super) fn fact(&self, key: Key, found: Certified<Option<Version>>) -> Fact {
         let successions = self.client.catalog_successions();
         let answer = Answer { successions, certificate: found.certificate.into_inner(), proof: found.proof };
         Fact { path: key.path, answer }

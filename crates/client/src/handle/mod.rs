@@ -5,6 +5,7 @@ mod catalog;
 mod confirmation;
 mod content;
 mod reads;
+mod removal;
 mod settings;
 mod updates;
 mod upkeep;

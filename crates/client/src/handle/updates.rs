@@ -7,7 +7,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use bytes::Bytes;
-use keel_proof::{Blob, Condition, Key, Metadata, Op, Order, Outcome, ProjectId, RequestKey};
+use keel_proof::{Blob, Condition, Key, Metadata, Op, Order, Outcome, ProjectId, Refusal, RequestKey};
 
 use super::User;
 use super::reads::READ_PATIENCE;
@@ -15,6 +15,9 @@ use crate::core::{Done, Operation};
 use crate::{Certified, Error, Prepared};
 
 pub(super) const UPDATE_PATIENCE: Duration = Duration::from_secs(30);
+
+/// More are needed only while an owner tries again and again to remove the project.
+const SUCCESSORS: usize = 3;
 
 impl User {
     pub async fn save(
@@ -41,7 +44,24 @@ impl User {
     }
 
     /// May be called again for the same request, which then gets its first outcome.
+    ///
+    /// If the project is frozen for a removal, that is cancelled, and the refused request's successor takes its
+    /// place. A request has only one successor, so the update still applies at most once.
     pub async fn submit(&self, prepared: &Prepared) -> Result<Certified<Outcome>, Error> {
+        let (mut prepared, mut can_thaw) = (prepared.clone(), true);
+        for _ in 0..SUCCESSORS {
+            let outcome = self.submit_once(&prepared).await?;
+            if outcome.value != Outcome::Refused(Refusal::Frozen) {
+                return Ok(outcome);
+            }
+            // Even if this fails, the successor is asked for: an earlier call may have submitted it.
+            can_thaw = can_thaw && Box::pin(self.thaw(&prepared.request().key)).await.is_ok();
+            prepared = self.session.successor(&prepared);
+        }
+        self.submit_once(&prepared).await
+    }
+
+    pub(super) async fn submit_once(&self, prepared: &Prepared) -> Result<Certified<Outcome>, Error> {
         let key = &prepared.request().key;
         match self.run(key, Operation::Update(prepared.clone()), UPDATE_PATIENCE).await {
             Ok(done) => Ok(outcome(done)),

@@ -1,9 +1,8 @@
-//! What an owner decides about a project: what it keeps, how much it may hold, and when it ends.
+//! How much a project holds, and erasing what it keeps.
 
-use keel_proof::catalog::{self, Record};
-use keel_proof::{Condition, Found, Key, Ledger, Op, Outcome, ProjectId, Query, Refusal, VersionNumber};
+use keel_proof::{Found, Key, Ledger, Op, Outcome, ProjectId, Query, VersionNumber};
 
-use super::{Pick, User};
+use super::User;
 use crate::{Certified, Error, Recency};
 
 impl User {
@@ -40,27 +39,5 @@ impl User {
     /// Removes one old version for good. The outcome is `Absent` if it was not kept.
     pub async fn erase(&self, key: &Key, version: VersionNumber) -> Result<Certified<Outcome>, Error> {
         self.submit(&self.prepare(key.clone(), Op::Erase(version))?).await
-    }
-
-    /// Ends a project that this user created and that has no live files, with all its old versions, and then
-    /// frees its name. If it was cut short between the two, calling it again finishes the job.
-    pub async fn remove_project(&self, name: &str) -> Result<(), Error> {
-        let key = catalog::project_key(name);
-        let found = self.stat(&key, Pick::Latest, Recency::Fresh).await?.value;
-        let record = found.and_then(|found| Some((found.number, Record::from_metadata(&found.metadata)?)));
-        let Some((number, Record::Project(project))) = record else { return Err(Error::no_project(name)) };
-        if project.owner != self.key() {
-            return Err(Error::Refused(Refusal::Denied));
-        }
-        // Or a project of several rings would be closed in those that come before its files.
-        if self.ledger(project.id, Recency::Fresh).await.is_ok_and(|ledger| ledger.files > 0) {
-            return Err(Error::Refused(Refusal::NotEmpty));
-        }
-        let closed = self.submit_to_project(project.id, Op::Close).await?;
-        if closed.value != Outcome::Refused(Refusal::NoProject) {
-            closed.saved()?;
-        }
-        self.delete(&key, Condition::Version(number)).await?.saved()?;
-        self.client.look_up_project(name, Recency::NEVER_BACKWARD).await.map(drop)
     }
 }

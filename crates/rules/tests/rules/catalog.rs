@@ -88,13 +88,12 @@ fn a_project_needs_a_sane_name_a_ring_and_an_id_of_its_own() {
 }
 
 #[test]
-fn a_name_is_taken_until_its_owner_deletes_it() {
+fn a_name_is_taken_and_no_delete_frees_it() {
     let (mut catalog, record) = (Ring::catalog(), Record::Project(project()));
     let taken = Outcome::Conflict { latest: VersionNumber(1), live: true };
     assert_eq!(create_project(&mut catalog, GUEST, owned_by(GUEST, "survey")), taken);
     assert_eq!(catalog.run(GUEST, record.key(), DELETE), DENIED);
-    assert_eq!(catalog.run(OWNER, record.key(), DELETE), saved(2));
-    assert_eq!(create_project(&mut catalog, GUEST, owned_by(GUEST, "survey")), saved(3));
+    assert_eq!(catalog.run(OWNER, record.key(), DELETE), DENIED);
 }
 
 #[test]

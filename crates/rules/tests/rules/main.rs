@@ -6,6 +6,7 @@ mod files;
 mod imports;
 mod receipts;
 mod rekeys;
+mod removal;
 mod retention;
 mod ring;
 mod settings;

@@ -1,8 +1,7 @@
-//! Expiry, erasure, quotas, and the end of a project.
+//! Expiry, erasure and quotas.
 
 use std::time::Duration;
 
-use keel_proof::catalog::Record;
 use keel_proof::*;
 
 use crate::ring::*;
@@ -129,7 +128,7 @@ fn only_an_owner_erases_or_configures_and_nobody_erases_the_latest() {
     ring.run(OWNER, file(""), Op::Share { grants: vec![(public(GUEST), Some(Right::Write))] });
     (0..3).for_each(|_| _ = ring.put("a", 1));
     let erase = |number| Op::Erase(VersionNumber(number));
-    for op in [erase(2), Op::Configure(Vec::new()), Op::Close] {
+    for op in [erase(2), Op::Configure(Vec::new()), Op::Freeze(removal::History::Erase)] {
         assert_eq!(ring.run(GUEST, file("a"), op), DENIED);
     }
     assert_eq!(ring.run(OWNER, file("a"), erase(3)), Outcome::Refused(Refusal::Latest));
@@ -154,21 +153,4 @@ fn a_hidden_file_keeps_no_history() {
     ring.put(&hidden, 5);
     ring.put(&hidden, 6);
     assert_eq!(ring.ledger(), Ledger { live_bytes: 6, ..Ledger::default() });
-}
-
-#[test]
-fn a_project_closes_only_when_it_is_empty_and_for_good() {
-    let mut ring = Ring::with_project();
-    (0..200).for_each(|_| _ = ring.put("a", 1));
-    assert_eq!(ring.run(OWNER, file(""), Op::Close), Outcome::Refused(Refusal::NotEmpty));
-    ring.delete("a");
-    assert_eq!(ring.run(OWNER, file(""), Op::Close), DONE);
-    ring.beat(40 * DAY);
-    assert_eq!(
-        ring.tip.state.contents(&ring.tip.head.range, &Default::default(), 999),
-        Ok((Vec::new(), None))
-    );
-    assert_eq!(ring.tip.state.right(project().id, &public(OWNER)), Ok(None));
-    assert_eq!(ring.import(Ring::catalog().fact(&Record::Project(project()))), OUTDATED);
-    assert_eq!(ring.put("a", 1), Outcome::Refused(Refusal::NoProject));
 }

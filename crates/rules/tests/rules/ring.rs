@@ -26,7 +26,7 @@ pub struct Ring {
     pub tip: Executed,
     pub time: Time,
     pub nodes: Arc<MemoryNodes>,
-    successions: Vec<Succession>,
+    pub successions: Vec<Succession>,
     nonce: u64,
     /// The last few blocks of this epoch, each with the tip that it extended.
     recent: Vec<(Executed, Arc<Block>)>,
@@ -212,6 +212,10 @@ impl Ring {
         let (_, proof) = self.tip.state.prove(&self.tip.head.range, &Query::Latest(record.key())).unwrap();
         let answer = Answer { successions: self.successions.clone(), certificate: self.certificate(), proof };
         Fact { path: record.key().path, answer }
+    }
+
+    pub fn evidence(&self, query: &Query) -> (Certificate, Proof) {
+        (self.certificate(), self.tip.state.prove(&self.tip.head.range, query).unwrap().1)
     }
 
     fn certificate(&self) -> Certificate {

@@ -3,6 +3,7 @@
 use futures_util::{StreamExt, stream};
 use keel_client::{Error, Pick, Recency};
 use keel_proof::catalog::{self, Project};
+use keel_proof::removal::History;
 use keel_proof::{Invalid, Right};
 use s3s::dto::*;
 use s3s::{S3Request, S3Response};
@@ -90,7 +91,7 @@ pub async fn delete_bucket(
     {
         fail!(BucketNotEmpty, "delete every version and delete marker first");
     }
-    account.user.remove_project(&request.input.bucket).await?;
+    account.user.remove_project(&request.input.bucket, History::Erase).await?;
     Ok(S3Response::new(Default::default()))
 }
 

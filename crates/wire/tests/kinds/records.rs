@@ -1,6 +1,7 @@
 //! What is signed or stored, as well as sent.
 
 use keel_proof::catalog::{Announcement, Invitation, Project, Record, User};
+use keel_proof::removal::*;
 use keel_proof::*;
 
 use crate::Pins;
@@ -29,13 +30,17 @@ fn requests(pins: &mut Pins) {
         Op::Mark { condition, metadata: metadata(), again: true },
         Op::Configure(vec![Setting::Quota(Some(1))]),
         Op::Erase(NUMBER),
-        Op::Close,
+        Op::Freeze(History::Erase),
         Op::Split(mandate()),
         Op::NextKeys(vec![USER]),
         Op::Appoint(vec![order()]),
         Op::CopySettings { revision: 1, settings: SETTINGS },
         Op::CopyRights { revision: 1, grants: vec![(USER, Some(Right::Own))] },
+        Op::Remove(freeze_proof()),
+        Op::CancelRemoval(freeze_proof()),
     ]);
+    pins.variants([History::MustBeEmpty, History::Erase]);
+    pins.variants([Progress::FrozenBelow("path".into()), Progress::Committed]);
     pins.variants([Setting::KeepSeconds(Some(1)), Setting::KeepVersions(Some(1)), Setting::Quota(Some(1))]);
     pins.variants([Condition::Always, Condition::Absent, condition]);
     pins.variants([
@@ -55,6 +60,11 @@ fn requests(pins: &mut Pins) {
     ]);
 }
 
+fn freeze_proof() -> Box<FreezeProof> {
+    let evidence = (answer().certificate, answer().proof);
+    Box::new(FreezeProof { project: PROJECT, ledger: evidence.clone(), right: evidence })
+}
+
 fn state(pins: &mut Pins) {
     let (request, content) = (RequestId(HASH), Some(CONTENT));
     pins.structure(Version {
@@ -68,6 +78,8 @@ fn state(pins: &mut Pins) {
     pins.structure(Ledger {
         settings: SETTINGS,
         revision: 8,
+        removal_attempt: 9,
+        frozen: true,
         files: 4,
         live_bytes: 5,
         old_versions: 6,
@@ -82,7 +94,9 @@ fn state(pins: &mut Pins) {
         Outcome::Refused(Refusal::Quota),
     ]);
     use Refusal::*;
-    pins.variants([NoProject, Denied, Quota, Outdated, Invalid, Latest, NotEmpty]);
+    pins.variants([
+        NoProject, Denied, Quota, Outdated, Invalid, Latest, NotEmpty, HasHistory, Frozen, Cancelled,
+    ]);
 }
 
 fn administration(pins: &mut Pins) {
@@ -98,6 +112,7 @@ fn administration(pins: &mut Pins) {
         Record::Announcement(Announcement { committee: committee(), cuts }),
         Record::Rotation { generation: 1, order: blob() },
         Record::Invitation(Invitation { ticket: USER, name: name(), expires: TIME }),
+        Record::Removal(Removal::begin(PROJECT, 1)),
     ]);
     let to = vec![Sitter { server: SERVER, site: SITE, identity: USER }];
     pins.variants([

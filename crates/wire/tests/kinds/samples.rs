@@ -113,8 +113,14 @@ pub fn receipt() -> Receipt {
 }
 
 pub fn entry() -> Entry {
-    let request =
-        Request { cluster: CLUSTER, author: USER, expires: TIME, nonce: 1, key: key(), op: Op::Close };
+    let request = Request {
+        cluster: CLUSTER,
+        author: USER,
+        expires: TIME,
+        nonce: 1,
+        key: key(),
+        op: Op::Erase(NUMBER),
+    };
     Entry { signed: SignedRequest { request, signature: SIGNATURE }, receipts: vec![receipt()] }
 }
 

@@ -69,7 +69,9 @@ pub fn record(directory: &Directory, record: &Record) -> String {
         }
         Record::Invitation(it) => format!("let one user enrol as {} until {}", it.name, date(it.expires)),
         Record::Project(it) => format!("give the project name {} to key {}", it.name, it.owner),
-        Record::Announcement(_) | Record::Rotation { .. } => "write a record that the catalog refuses".into(),
+        Record::Announcement(_) | Record::Rotation { .. } | Record::Removal(_) => {
+            "write a record that the catalog refuses".into()
+        }
     }
 }
 

@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use keel_client::{Certified, Error, Recency};
+use keel_proof::removal::History;
 use keel_proof::{Ledger, Refusal, Setting, Settings};
 use serde_json::json;
 
@@ -39,10 +40,15 @@ pub struct Set {
     quota: Option<Limit>,
 }
 
-/// Remove a project that you created, once it has no files. This cannot be undone.
+/// Remove a project that you own, once it has no files. This cannot be undone.
 #[derive(clap::Args)]
-#[command(after_help = "Example:
-  keel rm -r keel://scratch && keel project rm --erase-history scratch")]
+#[command(
+    after_help = "The project is either removed or left whole, even if this command is killed. A save that \
+comes before the decision cancels the removal.
+
+Example:
+  keel rm -r keel://scratch && keel project rm --erase-history scratch"
+)]
 pub struct Remove {
     #[arg(value_parser = project_name)]
     name: String,
@@ -68,22 +74,13 @@ pub async fn set(desk: &Desk, args: &Set) -> Result<()> {
 }
 
 pub async fn remove(desk: &Desk, Remove { name, erase_history }: &Remove) -> Result<()> {
-    let client = desk.user.client();
-    client.look_up_project(name, Recency::Fresh).await?;
-    match desk.user.ledger(client.project(name).await?.id, Recency::Fresh).await.map(|ledger| ledger.value) {
-        Ok(Ledger { files: 0, old_versions: old @ 1.., .. }) if !erase_history => {
-            return usage(format!("{name} still keeps {old} old versions; --erase-history removes them too"));
+    let history = if *erase_history { History::Erase } else { History::MustBeEmpty };
+    match desk.user.remove_project(name, history).await {
+        Err(Error::Refused(Refusal::HasHistory)) => {
+            return usage(format!("{name} still keeps old versions; --erase-history removes them too"));
         }
-        // A removal that was cut short has left nobody with any right.
-        Ok(_) | Err(Error::Denied) => {}
-        Err(error) => return Err(error.into()),
+        removed => removed?,
     }
-    match desk.user.remove_project(name).await {
-        Err(denied @ Error::Refused(Refusal::Denied)) => {
-            Err(denied).context("only the owner who created a project removes it")
-        }
-        removed => Ok(removed?),
-    }?;
     desk.show([Line { text: format!("removed {name}"), json: json!({ "name": name, "outcome": "removed" }) }])
 }
 

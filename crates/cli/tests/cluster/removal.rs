@@ -1,0 +1,120 @@
+//! Removing a project that has split either happens or leaves it whole.
+
+use keel_client::{Class, Error, Recency, User};
+use keel_proof::catalog::project_key;
+use keel_proof::removal::{FreezeProof, History};
+use keel_proof::{Condition, Key, Metadata, Op, Outcome, ProjectId, Refusal, VersionNumber};
+
+use crate::harness::Cluster;
+use crate::projects::Shell;
+
+/// A project in two rings with no live files, which keeps version 1 of `a`.
+async fn split_project(shell: &Shell<'_>, owner: &User, name: &str) -> ProjectId {
+    shell.write("precious", "precious");
+    shell.run(&format!("project create {name}"));
+    shell.run(&format!("cp precious keel://{name}/a"));
+    shell.run(&format!("rm keel://{name}/a"));
+    shell.run(&format!("admin split --at {name}/m --yes"));
+    owner.client().project(name).await.unwrap().id
+}
+
+#[track_caller]
+fn assert_whole(shell: &Shell, name: &str) {
+    assert_eq!(shell.run(&format!("cat --version 1 keel://{name}/a")), "precious");
+    for path in ["b", "y"] {
+        shell.run(&format!("cp precious keel://{name}/{path}"));
+    }
+    shell.run(&format!("ls -r keel://{name}"));
+    shell.run(&format!("project show {name}"));
+}
+
+async fn freeze(owner: &User, project: ProjectId, path: &str) {
+    let request = owner.prepare(Key::new(project, path), Op::Freeze(History::Erase)).unwrap();
+    owner.submit(&request).await.unwrap().saved().unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_removal_that_a_later_ring_refuses_leaves_the_first_whole() {
+    let cluster = Cluster::start();
+    let (shell, owner) = (Shell::new(&cluster), cluster.profile().connect().unwrap());
+    let project = split_project(&shell, &owner, "reef").await;
+    shell.run("cp precious keel://reef/z");
+    shell.fails("project rm --erase-history reef", 4, "still has files");
+    assert!(owner.ledgers(project, Recency::Fresh).await.unwrap().iter().all(|part| !part.frozen));
+    assert_whole(&shell, "reef");
+
+    shell.run("rm -r keel://reef");
+    shell.run("project rm --erase-history reef");
+    shell.fails("ls keel://reef", 3, "no project named");
+    for path in ["a", "z"] {
+        let outcome = owner.save(&Key::new(project, path), "late".into(), Condition::Always).await;
+        assert_eq!(outcome.unwrap().value, Outcome::Refused(Refusal::NoProject));
+    }
+}
+
+/// The save starts as soon as it sees this many rings frozen, so it meets the removal at each of its steps.
+#[tokio::test(flavor = "multi_thread")]
+async fn of_a_save_and_a_removal_that_race_exactly_one_succeeds() {
+    let cluster = Cluster::start();
+    let (shell, owner) = (Shell::new(&cluster), cluster.profile().connect().unwrap());
+    for (round, frozen_rings) in [0, 1, 1, 2, 2].into_iter().enumerate() {
+        let name = format!("race{round}");
+        let project = split_project(&shell, &owner, &name).await;
+        let save = async {
+            while let Ok(parts) = owner.ledgers(project, Recency::Fresh).await
+                && parts.iter().filter(|part| part.frozen).count() < frozen_rings
+            {}
+            owner.save(&Key::new(project, "z"), "new".into(), Condition::Always).await?.saved()
+        };
+        match tokio::join!(owner.remove_project(&name, History::Erase), save) {
+            (Ok(()), Err(refused)) => {
+                assert_eq!(refused.class(), Class::NotFound, "{refused}");
+                shell.fails(&format!("project rm {name}"), 3, "no project named");
+            }
+            (Err(Error::Refused(Refusal::NotEmpty | Refusal::Cancelled)), Ok(_)) => {
+                assert_eq!(shell.run(&format!("cat keel://{name}/z")), "new");
+                assert_whole(&shell, &name);
+            }
+            neither_or_both => panic!("{neither_or_both:?}"),
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_removal_that_stops_before_its_commit_blocks_nobody_even_after_a_split() {
+    let cluster = Cluster::start();
+    let (shell, owner) = (Shell::new(&cluster), cluster.profile().connect().unwrap());
+    let project = split_project(&shell, &owner, "reef").await;
+    for path in ["", "m"] {
+        freeze(&owner, project, path).await;
+    }
+    shell.run("admin split --at reef/t --yes");
+
+    let (key, large) = (Key::new(project, "n"), vec![7; 300_000].into());
+    let save = owner.prepare_save(&key, large, Condition::Always, Metadata::new()).await.unwrap();
+    for _ in 0..2 {
+        assert_eq!(owner.submit(&save).await.unwrap().value, Outcome::Saved(VersionNumber(1)));
+    }
+    assert_whole(&shell, "reef");
+    shell.run("rm -r keel://reef");
+    shell.run("project rm --erase-history reef");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_removal_that_stops_after_its_commit_is_finished_by_running_it_again() {
+    let cluster = Cluster::start();
+    let (shell, owner) = (Shell::new(&cluster), cluster.profile().connect().unwrap());
+    let project = split_project(&shell, &owner, "reef").await;
+    for path in ["", "m"] {
+        freeze(&owner, project, path).await;
+    }
+    for part in owner.ledgers(project, Recency::Fresh).await.unwrap() {
+        let right = owner.prove_right(project).await.unwrap().evidence();
+        let op = Op::Remove(Box::new(FreezeProof { project, ledger: part.evidence(), right }));
+        owner.submit(&owner.prepare(project_key("reef"), op).unwrap()).await.unwrap().saved().unwrap();
+    }
+    shell.fails("cp precious keel://reef/z", 3, "project");
+    shell.fails("project rm reef", 3, "no project named");
+    let erased = owner.history(&Key::new(project, "a"), None, 9, Recency::Fresh).await;
+    assert_eq!(erased.unwrap_err().class(), Class::NotFound);
+}
