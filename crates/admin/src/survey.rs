@@ -48,12 +48,17 @@ impl<L: Line> Operator<L> {
     pub async fn survey(&self) -> Survey {
         let primaries: Vec<_> = self.directory.primaries().map(|server| server.id).collect();
         let heard = self.ask_each(&primaries, &Question::Seats).await.into_iter();
-        let reports: BTreeMap<_, _> = heard
+        let mut reports: BTreeMap<_, _> = heard
             .filter_map(|(server, heard)| match heard.reply {
                 Reply::Report(report) => Some((server, *report)),
                 _ => None,
             })
             .collect();
+        let offered =
+            |(server, report): (&ServerId, &Report)| Some((*server, self.offered(*server, report)?));
+        let voting: BTreeMap<_, _> = reports.iter().filter_map(offered).collect();
+        // A server that offers keys which are not its own counts as silent.
+        reports.retain(|server, _| voting.contains_key(server));
         let mut rings = BTreeMap::new();
         // An announced offshoot is traced only if its parent's members do not show the way to it.
         let founded = self.directory.rings.keys().filter_map(|id| self.directory.lineage(*id));
@@ -63,9 +68,18 @@ impl<L: Line> Operator<L> {
             unweighed.extend(ring.lineage.offshoots(Epoch(0)));
             rings.insert(ring.lineage.ring(), ring);
         }
-        let voting = reports.iter().map(|(server, report)| (*server, report.voting)).collect();
         let doubts = reports.into_iter().map(|(server, report)| (server, report.doubts)).collect();
         Survey { voting, rings, doubts }
+    }
+
+    /// The voting keys that a server offers, if it proves that it holds them.
+    fn offered(&self, server: ServerId, report: &Report) -> Option<VotingKeys> {
+        let identity = self.directory.servers.get(&server)?.identity;
+        let possessed = |offer| self.verifier.offered_key(identity, offer).ok().map(Verified::into_inner);
+        Some(VotingKeys {
+            rings: possessed(&report.voting.rings)?,
+            catalog: possessed(&report.voting.catalog)?,
+        })
     }
 
     fn trace_another(

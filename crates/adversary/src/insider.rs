@@ -44,7 +44,7 @@ impl Insider {
     pub fn watch_action(&mut self, action: &Action) {
         match action {
             Action::Write(Write::Record(record)) => {
-                for key in keel_ring::keys_in(record).into_iter().flat_map(|it| [it.rings, it.catalog]) {
+                for key in keel_ring::keys_in(record) {
                     self.adversary.keys().insert(key.public(), key);
                 }
             }

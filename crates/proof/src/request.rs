@@ -13,7 +13,8 @@ use crate::content::Content;
 use crate::limits::{INLINE_BYTES, METADATA_BYTES, PATH_BYTES};
 use crate::removal::{FreezeProof, History};
 use crate::{
-    ClusterId, Epoch, Hash, Invalid, Key, Metadata, Order, PublicKey, Receipt, RequestId, SecretKey,
+    ClusterId, Epoch, Hash, Invalid, Key, Metadata, OfferedKey, Order, PublicKey, Receipt, RequestId,
+    SecretKey,
 };
 use crate::{
     Mandate, RingId, Setting, Settings, Signature, Succession, Time, Verified, Verifier, VersionNumber,
@@ -52,13 +53,13 @@ pub enum Op {
     /// A member that lost its vote log asks, under its identity key, to end this epoch for a new key.
     Rekey {
         epoch: Epoch,
-        voting: PublicKey,
+        voting: OfferedKey,
     },
     /// A server that has copied the ring's data asks, under its identity key, for the seat it was given.
     Join {
         mandate: Box<Mandate>,
         epoch: Epoch,
-        voting: PublicKey,
+        voting: OfferedKey,
     },
     /// Brings the ring up to date with the catalog's epochs, when they are too many for one import.
     FollowCatalog(Vec<Succession>),
@@ -84,7 +85,7 @@ pub enum Op {
     /// A member asks, under its identity key, for the split that the administrators have ordered.
     Split(Box<Mandate>),
     /// A member of the catalog names, under its identity key, its voting key and those that are to follow it.
-    NextKeys(Vec<PublicKey>),
+    NextKeys(Vec<OfferedKey>),
     /// Shows a ring every change of administrators, to end the epoch in which retired ones had a say. Anyone may.
     Appoint(Vec<Order>),
     /// An owner copies the first ring's settings to a ring of a split project, if its ledger still has this revision.

@@ -4,7 +4,7 @@
 use std::iter;
 
 use keel_proof::limits::KEYS_AHEAD;
-use keel_proof::{Epoch, Hash, Lineage, PublicKey, SecretKey, ServerId};
+use keel_proof::{Epoch, Hash, Lineage, SecretKey, ServerId};
 
 pub(crate) struct CatalogKey {
     /// The oldest that we still have, and then those that follow it.
@@ -26,12 +26,12 @@ impl CatalogKey {
     }
 
     /// For a seat in a later epoch.
-    pub fn next(&self) -> PublicKey {
-        self.keys[1].public()
+    pub fn next(&self) -> &SecretKey {
+        &self.keys[1]
     }
 
-    pub fn all(&self) -> Vec<PublicKey> {
-        self.keys.iter().map(SecretKey::public).collect()
+    pub fn all(&self) -> &[SecretKey] {
+        &self.keys
     }
 
     /// Drops each key whose last epoch has ended, and says whether there was one.

@@ -15,6 +15,7 @@
 mod catalog_key;
 mod checkpoint;
 mod drag;
+mod keyring;
 mod pace;
 mod primary;
 mod pulse;

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use keel_machine::{Action, Context, Event, Input, Instant, Machine, Notice, Now, Peer, Recovered, Write};
-use keel_proof::{Attestation, Claim, Hash, Invalid, Receipt, RingId, Seal};
+use keel_proof::{Attestation, Claim, Hash, Invalid, OfferedKey, Receipt, RingId, Seal, VotingKeys};
 use keel_wire::Message;
 use keel_wire::admin::{Doubt, Instruction, Report};
 use keel_wire::reply::{Declined, Reply};
@@ -11,12 +11,13 @@ use keel_wire::ring::{ToMember, ToRing};
 use keel_wire::tree::ToTree;
 
 use crate::checkpoint::Checkpoints;
+use crate::keyring::{Keyring, Seeds};
 use crate::pulse;
 use crate::record::Log;
 use crate::sealer::{Audience, Pledge, Sealer};
 use crate::seat::Seat;
 use crate::seats::Seats;
-use crate::step::{Shared, Step, keys_from};
+use crate::step::{Shared, Step};
 
 /// How often the timers are looked at.
 const TICK: Duration = Duration::from_millis(50);
@@ -53,7 +54,7 @@ impl Primary {
     pub fn new(context: Context, recovered: &Recovered, now: Now) -> Self {
         let Log { keys, seats: logs } = Log::read(&recovered.records);
         let key_is_new = keys.is_none();
-        let sealer = Sealer::new(keys.unwrap_or_else(|| keys_from(context.entropy)));
+        let sealer = Sealer::new(Keyring::new(keys.unwrap_or_else(|| Seeds::fresh(context.entropy))));
         let mut checkpoints = Checkpoints::new(now.instant, Hash::of("keel/phase", &context.entropy).0[0]);
         let mut shared = Shared::new(context, sealer);
         // Recovery only repeats what was done before, so its actions are dropped. Pins do not last, though.
@@ -188,7 +189,10 @@ impl Primary {
         if self.seats.have_retired(step) {
             // The key could be stolen later, to make an old epoch pass as current.
             step.rare(RingId::CATALOG, "erased its key on retiring");
-            step.forswear_key();
+            step.change_keys(Keyring::replace_all);
+        }
+        if step.sealer.keys.drop_unused() {
+            step.erase_old_keys();
         }
         if self.stop_at.is_some() && self.seats.iter().any(|seat| seat.is_needed(step)) {
             self.stop_at = Some(now.instant + LINGER);
@@ -285,5 +289,8 @@ fn obey(step: &mut Step, seats: &mut Seats, instruction: Instruction, doubts: &[
 
 fn report<'a>(step: &Step, seats: impl IntoIterator<Item = &'a Seat>, doubts: &[Doubt]) -> Reply {
     let seats = seats.into_iter().map(|seat| seat.report(step)).collect();
-    Reply::Report(Box::new(Report { voting: step.sealer.offer(), seats, doubts: doubts.to_vec() }))
+    let identity = step.context.identity.public();
+    let rings = OfferedKey::new(step.sealer.keys.newest(), identity);
+    let voting = VotingKeys { rings, catalog: step.offer(RingId::CATALOG) };
+    Reply::Report(Box::new(Report { voting, seats, doubts: doubts.to_vec() }))
 }

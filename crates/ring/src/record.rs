@@ -7,10 +7,12 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use keel_proof::{Blob, Block, Epoch, Hash, Head, Height, Position, Quorum, RingId, SecretKey};
 use keel_proof::{Evidence, Mandate, Succession, View, VotingKeys, encode};
 
+use crate::keyring::Seeds;
+
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(crate) enum Record {
     /// The seeds of the voting keys. They live here so that the keys and the votes are lost together.
-    Key(VotingKeys<[u8; 32]>),
+    Key(Seeds),
     Seat(RingId, SeatRecord),
 }
 
@@ -56,7 +58,7 @@ impl From<&Head> for Tip {
 /// A recovered log, sorted out.
 #[derive(Default)]
 pub(crate) struct Log {
-    pub keys: Option<VotingKeys<SecretKey>>,
+    pub keys: Option<Seeds>,
     pub seats: BTreeMap<RingId, Vec<SeatRecord>>,
 }
 
@@ -66,7 +68,7 @@ impl Log {
         let mut log = Self::default();
         for bytes in records {
             match borsh::from_slice(bytes) {
-                Ok(Record::Key(seeds)) => log.keys = Some(from_seeds(seeds)),
+                Ok(Record::Key(seeds)) => log.keys = Some(seeds),
                 Ok(Record::Seat(ring, record)) => log.seats.entry(ring).or_default().push(record),
                 Err(_) => return Self::default(),
             }
@@ -77,18 +79,14 @@ impl Log {
 
 /// The record that a newly founded primary's log must start with.
 pub fn first_record(voting: &VotingKeys<SecretKey>) -> Blob {
-    encode(&Record::Key(VotingKeys { rings: voting.rings.seed(), catalog: voting.catalog.seed() })).into()
+    encode(&Record::Key(voting.into())).into()
 }
 
 /// The voting keys, if this is the record that holds them.
-pub fn keys_in(record: &[u8]) -> Option<VotingKeys<SecretKey>> {
+pub fn keys_in(record: &[u8]) -> Vec<SecretKey> {
     // Other records are large, and are told by their first byte.
-    let (0u8, seeds) = borsh::from_slice(record).ok()? else { return None };
-    Some(from_seeds(seeds))
-}
-
-fn from_seeds(VotingKeys { rings, catalog }: VotingKeys<[u8; 32]>) -> VotingKeys<SecretKey> {
-    VotingKeys { rings: SecretKey::from_seed(rings), catalog: SecretKey::from_seed(catalog) }
+    let Some((0, seeds)) = record.split_first() else { return Vec::new() };
+    borsh::from_slice::<Seeds>(seeds).map(|seeds| seeds.keys()).unwrap_or_default()
 }
 
 #[cfg(test)]
@@ -109,8 +107,13 @@ mod tests {
             fenced: true,
         };
         assert_eq!(encode(&promise), encode(&(1u64, 2u64, 1u8, 3u64, [4u8; 32], 1u8, 5u64, 6u64, 1u8)));
-        let keys = encode(&(0u8, [7u8; 32], [8u8; 32]));
-        assert_eq!(*first_record(&keys_in(&keys).unwrap()), *keys);
+        let [rings, catalog] = [7, 8].map(|byte| SecretKey::from_seed([byte; 32]));
+        assert_eq!(
+            *first_record(&VotingKeys { rings, catalog }),
+            *encode(&(0u8, 0u32, [7u8; 32], [8u8; 32]))
+        );
+        let with_an_older = encode(&(0u8, vec![([6u8; 32], vec![9u64])], [7u8; 32], [8u8; 32]));
+        assert_eq!(Vec::from_iter(keys_in(&with_an_older).iter().map(|key| key.seed()[0])), [6, 7, 8]);
 
         // Each kind, with every field zero.
         let zeros = |tag: u8| [&encode(&(1u8, 9u64, tag))[..], &[0; 1024]].concat();

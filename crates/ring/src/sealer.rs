@@ -1,8 +1,8 @@
 //! The one way in which a voting key signs: sync, then seal everything that waits under one signature.
 //!
 //! A statement joins a seal only once what it vouches for is synced, because anyone who sees the
-//! signature can guess the other leaves. One signature is made at a time, for all rings together, so a
-//! slow signer costs latency and no throughput. Commit votes mostly need no signature of their own: see
+//! signature can guess the other leaves. One signature is made at a time, for all the rings that share a key,
+//! so a slow signer costs latency and no throughput. Commit votes mostly need no signature of their own: see
 //! [`crate::veil`].
 //!
 //! Syncs are spaced out, and votes are signed as soon as they are synced. Other statements wait a little,
@@ -16,10 +16,10 @@ use std::time::Duration;
 
 use keel_machine::{Action, Instant, Peer, Ticket};
 use keel_proof::{MerklePath, Seal, SecretKey, Signature, Statement, merkle_paths};
-use keel_proof::{RingId, Verifier, VotingKeys};
+use keel_proof::{RingId, Verifier};
 use keel_wire::Tag;
 
-use crate::catalog_key::CatalogKey;
+use crate::keyring::Keyring;
 use crate::veil::Veiled;
 
 /// Bounds what strangers can queue behind a slow signer. Votes are never turned away.
@@ -29,6 +29,7 @@ pub(crate) struct Pledge {
     pub statement: Statement,
     pub audience: Audience,
     pub since: Instant,
+    key: SecretKey,
 }
 
 #[derive(Clone, Copy)]
@@ -38,8 +39,7 @@ pub(crate) enum Audience {
 }
 
 pub(crate) struct Sealer {
-    key: SecretKey,
-    pub catalog: CatalogKey,
+    pub keys: Keyring,
     /// The sync that covers the key's record.
     key_sync: Ticket,
     /// The last sync that was needed, that was asked for, and that is done.
@@ -56,10 +56,9 @@ pub(crate) struct Sealer {
 }
 
 impl Sealer {
-    pub fn new(keys: VotingKeys<SecretKey>) -> Self {
+    pub fn new(keys: Keyring) -> Self {
         Self {
-            key: keys.rings,
-            catalog: CatalogKey::new(keys.catalog),
+            keys,
             key_sync: Ticket(0),
             needed: Ticket(0),
             asked: Ticket(0),
@@ -74,26 +73,8 @@ impl Sealer {
         }
     }
 
-    pub fn key(&self) -> &SecretKey {
-        &self.key
-    }
-
-    pub fn keys(&self) -> VotingKeys<SecretKey> {
-        VotingKeys { rings: self.key.clone(), catalog: self.catalog.current().clone() }
-    }
-
-    /// The key that signs in this ring's newest epoch.
-    pub fn key_in(&self, ring: RingId) -> &SecretKey {
-        if self.has_own_key(ring) { self.catalog.current() } else { &self.key }
-    }
-
-    /// The keys that we would bring to a later epoch.
-    pub fn offer(&self) -> VotingKeys {
-        VotingKeys { rings: self.key.public(), catalog: self.catalog.next() }
-    }
-
     fn has_own_key(&self, ring: RingId) -> bool {
-        ring == RingId::CATALOG && self.catalog.seated_in.is_some()
+        ring == RingId::CATALOG && self.keys.catalog.seated_in.is_some()
     }
 
     fn queue_for(&mut self, ring: RingId) -> &mut Vec<Pledge> {
@@ -110,19 +91,13 @@ impl Sealer {
         self.is_synced(self.key_sync)
     }
 
-    /// Signs nothing more with the old key, and releases nothing that it is signing now.
-    pub fn replace_keys(&mut self, keys: VotingKeys<SecretKey>) {
-        (self.key, self.catalog) = (keys.rings, CatalogKey::new(keys.catalog));
-        self.ready_in_catalog.clear();
-        self.unsynced.clear();
-        self.ready.clear();
-        self.signing.iter_mut().for_each(Vec::clear);
-        self.veiled = Veiled::default();
+    fn pledge(&self, since: Instant, statement: Statement, audience: Audience) -> Option<Pledge> {
+        Some(Pledge { key: self.keys.key_in(statement.ring)?.clone(), since, statement, audience })
     }
 
     /// Signs this for the members once everything written so far is synced.
     pub fn after_sync(&mut self, since: Instant, statement: Statement) {
-        let pledge = Pledge { since, statement, audience: Audience::Members };
+        let Some(pledge) = self.pledge(since, statement, Audience::Members) else { return };
         let ticket = self.sync_soon();
         self.unsynced.push_back((ticket, pledge));
     }
@@ -139,9 +114,10 @@ impl Sealer {
 
     /// Signs a statement that rests on no unsynced write.
     pub fn at_once(&mut self, since: Instant, statement: Statement, to: Peer, tag: Tag) {
-        let queue = self.queue_for(statement.ring);
+        let Some(pledge) = self.pledge(since, statement, Audience::Asker(to, tag)) else { return };
+        let queue = self.queue_for(pledge.statement.ring);
         if queue.len() < WAITING_STATEMENTS {
-            queue.push(Pledge { since, statement, audience: Audience::Asker(to, tag) });
+            queue.push(pledge);
         }
     }
 
@@ -157,12 +133,12 @@ impl Sealer {
 
     pub fn seal_in_catalog(&mut self, verifier: &Verifier) -> Vec<(Pledge, Seal)> {
         let mut pledges = mem::take(&mut self.ready_in_catalog);
-        pledges.retain(|pledge| Some(pledge.statement.epoch) == self.catalog.seated_in);
+        pledges.retain(|pledge| Some(pledge.statement.epoch) == self.keys.catalog.seated_in);
         if pledges.is_empty() {
             return Vec::new();
         }
         let (root, paths) = merkle_paths(&Vec::from_iter(pledges.iter().map(|it| it.statement.digest())));
-        let signature = verifier.sign(self.catalog.current(), &root);
+        let signature = verifier.sign(self.keys.catalog.current(), &root);
         pledges.into_iter().zip(paths).map(|(pledge, path)| (pledge, Seal { path, signature })).collect()
     }
 
@@ -187,12 +163,16 @@ impl Sealer {
             out.push(Action::Sync(self.asked));
         }
         if self.seal_due().is_some_and(|due| due <= now) {
-            let pledges = mem::take(&mut self.ready);
+            // While some rings sign with an older key, the keys take turns.
+            let key = self.ready[0].key.clone();
+            let pledges: Vec<_> = self.ready.extract_if(.., |it| it.key.public() == key.public()).collect();
             let statements: Vec<_> = pledges.iter().map(|pledge| &pledge.statement).collect();
-            let (root, paths) = self.veiled.cover(&self.key, &statements);
+            let (root, paths) = self.veiled.cover(&key, &statements);
             self.signing = Some(pledges.into_iter().zip(paths).collect());
-            self.next_seal = now + spacing * 2;
-            out.push(Action::Sign(self.key.clone(), root));
+            if self.ready.is_empty() {
+                self.next_seal = now + spacing * 2;
+            }
+            out.push(Action::Sign(key, root));
         }
     }
 

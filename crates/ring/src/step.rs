@@ -4,14 +4,15 @@ use std::time::Duration;
 
 use keel_machine::flow::{BanList, LIAR_BAN};
 use keel_machine::{Action, Context, Instant, Link, Notice, Now, Peer, Write};
-use keel_proof::{Hash, Invalid, RingId, Role, SecretKey, ServerId, VotingKeys, encode};
+use keel_proof::{Hash, Invalid, OfferedKey, RingId, Role, ServerId, encode};
 use keel_wire::reply::Reply;
 use keel_wire::ring::Echo;
 use keel_wire::{Message, Tag};
 
 use crate::drag::Drag;
+use crate::keyring::Keyring;
 use crate::pace::Pace;
-use crate::record::{Record, SeatRecord, first_record};
+use crate::record::{Record, SeatRecord};
 use crate::sealer::Sealer;
 
 pub(crate) struct Step<'a> {
@@ -62,10 +63,6 @@ impl Shared {
     }
 }
 
-pub(crate) fn keys_from(entropy: Hash) -> VotingKeys<SecretKey> {
-    VotingKeys::make(|kind| SecretKey::from_seed(Hash::of("keel/voting-key/1", &(entropy, kind)).0))
-}
-
 impl Step<'_> {
     pub fn instant(&self) -> Instant {
         self.now.instant
@@ -80,7 +77,7 @@ impl Step<'_> {
     }
 
     pub fn log_key(&mut self) {
-        self.out.push(Action::Write(Write::Record(first_record(&self.sealer.keys()))));
+        self.out.push(Action::Write(Write::Record(encode(&Record::Key(self.sealer.keys.seeds())).into())));
     }
 
     /// Logs the keys that we have now, and has all earlier ones removed from the disk by the next checkpoints.
@@ -89,12 +86,17 @@ impl Step<'_> {
         self.log_key();
     }
 
-    /// Gives up the voting key for good, in every ring: it has signed things that we no longer remember.
-    pub fn forswear_key(&mut self) {
-        let entropy = Hash::of("keel/forsworn/1", &(self.context.entropy, self.sealer.key().public()));
-        self.sealer.replace_keys(keys_from(entropy));
+    /// Changes the keyring. No new key is offered to a ring until this record is synced.
+    pub fn change_keys(&mut self, change: impl FnOnce(&mut Keyring, Hash)) {
+        change(&mut self.sealer.keys, self.context.entropy);
+        self.sealer.keys.drop_unused();
         self.erase_old_keys();
         self.sealer.sync_key();
+    }
+
+    /// The key that we would bring to a later epoch of this ring.
+    pub fn offer(&self, ring: RingId) -> OfferedKey {
+        OfferedKey::new(self.sealer.keys.offer(ring), self.context.identity.public())
     }
 
     pub fn reply(&mut self, link: Link, tag: Tag, reply: Reply) {

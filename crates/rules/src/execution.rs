@@ -180,10 +180,10 @@ impl Execution {
             Op::Order(order) => self.obey(id, request, order)?,
             Op::Announce { ring, successions } => self.announce(id, request, *ring, successions)?,
             Op::Enrol(key) => self.enrol(id, request, *key)?,
-            Op::Rekey { epoch, voting } => self.rekey(request, *epoch, *voting)?,
+            Op::Rekey { epoch, voting } => self.rekey(request, *epoch, voting)?,
             Op::NextKeys(keys) => self.note_next_keys(request, keys)?,
             Op::Appoint(rotations) => self.appoint(rotations)?,
-            Op::Join { mandate, epoch, voting } => self.join(request, mandate, *epoch, *voting)?,
+            Op::Join { mandate, epoch, voting } => self.join(request, mandate, *epoch, voting)?,
             Op::Split(mandate) => self.split(request, mandate)?,
         }
         Ok(Outcome::Saved(Default::default()))

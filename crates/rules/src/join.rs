@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use keel_proof::state::Note;
-use keel_proof::{Committee, Epoch, Mandate, Member, PublicKey, Refusal, Request, Sitter, Time, View};
+use keel_proof::{Committee, Epoch, Mandate, Member, OfferedKey, Refusal, Request, Sitter, Time, View};
 
 use crate::execution::{Execution, Step, require};
 
@@ -29,7 +29,7 @@ impl Execution {
         request: &Request,
         mandate: &Mandate,
         epoch: Epoch,
-        voting: PublicKey,
+        offer: &OfferedKey,
     ) -> Step {
         let current = &*self.rules.committee;
         self.rules
@@ -38,7 +38,7 @@ impl Execution {
             .map_err(|_| Refusal::Denied)?;
         let seating = mandate.seating().ok_or(Refusal::Invalid)?;
         let joiner = seating.joiners().find(|joiner| joiner.identity == request.author);
-        let joiner = joiner.ok_or(Refusal::Denied)?.voting_with(voting);
+        let joiner = joiner.ok_or(Refusal::Denied)?.voting_with(self.possessed_key(request, offer)?);
         require(epoch == current.epoch && seating.applies_to(current, self.time), Refusal::Outdated)?;
         require(seating.leavers().count() <= current.faults(), Refusal::Invalid)?;
 

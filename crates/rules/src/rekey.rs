@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use keel_proof::state::Note;
-use keel_proof::{Epoch, PublicKey, Refusal, Request, Time};
+use keel_proof::{Epoch, OfferedKey, PublicKey, Refusal, Request, Time};
 
 use crate::execution::{Execution, Step, require};
 
@@ -36,19 +36,25 @@ impl Backoff {
 }
 
 impl Execution {
-    pub(crate) fn rekey(&mut self, request: &Request, epoch: Epoch, voting: PublicKey) -> Step {
+    pub(crate) fn rekey(&mut self, request: &Request, epoch: Epoch, offer: &OfferedKey) -> Step {
         let current = &*self.rules.committee;
         require(epoch == current.epoch, Refusal::Outdated)?;
         let seat = current.members.iter().position(|member| member.identity == request.author);
         let seat = seat.ok_or(Refusal::Denied)?;
         let mut next = current.successor(self.view);
-        next.members[seat].voting = voting;
+        next.members[seat].voting = self.possessed_key(request, offer)?;
         require(next.members != current.members && next.check_shape().is_ok(), Refusal::Invalid)?;
         let note = Note::Rekeys(current.members[seat].server);
         let backoff = Backoff::after(self.state.note(note)?, self.time).ok_or(Refusal::Outdated)?;
         self.state.set_note(note, &backoff)?;
         self.successors.push(next);
         Ok(())
+    }
+
+    /// The offered key, if the request's author has proved that it holds that key.
+    pub(crate) fn possessed_key(&self, request: &Request, offer: &OfferedKey) -> Step<PublicKey> {
+        let key = self.rules.verifier.offered_key(request.author, offer);
+        Ok(key.map_err(|_| Refusal::Invalid)?.into_inner())
     }
 }
 

@@ -6,17 +6,17 @@
 use keel_proof::limits::KEYS_AHEAD;
 use keel_proof::map::MissingNode;
 use keel_proof::state::Note;
-use keel_proof::{PublicKey, Refusal, Request, RingId};
+use keel_proof::{OfferedKey, PublicKey, Refusal, Request, RingId};
 
 use crate::execution::{Execution, Step, require};
 
 impl Execution {
-    pub(crate) fn note_next_keys(&mut self, request: &Request, keys: &[PublicKey]) -> Step {
+    pub(crate) fn note_next_keys(&mut self, request: &Request, offers: &[OfferedKey]) -> Step {
         let committee = &self.rules.committee;
         let member = committee.members.iter().find(|member| member.identity == request.author);
         let server = member.ok_or(Refusal::Denied)?.server;
-        let sound = keys.len() <= 1 + KEYS_AHEAD && !keys.iter().any(PublicKey::is_weak);
-        require(committee.ring == RingId::CATALOG && sound, Refusal::Invalid)?;
+        require(committee.ring == RingId::CATALOG && offers.len() <= 1 + KEYS_AHEAD, Refusal::Invalid)?;
+        let keys = offers.iter().map(|offer| self.possessed_key(request, offer)).collect::<Step<Vec<_>>>()?;
         Ok(self.state.set_note(Note::NextKeys(server), &keys)?)
     }
 
@@ -29,7 +29,7 @@ impl Execution {
             let Some(seat) = next.members.iter().position(|member| member == old) else { continue };
             let named: Vec<PublicKey> = self.state.note(Note::NextKeys(old.server))?.unwrap_or_default();
             let mut later = named.into_iter().skip_while(|key| *key != old.voting);
-            // A liar may have named another's key as its own.
+            // Two liars may have named the same key.
             if let Some(key) = later.find(|key| next.members.iter().all(|member| member.voting != *key)) {
                 next.members[seat].voting = key;
             }

@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use keel_proof::{
-    Certificate, Epoch, Evidence, Height, Mandate, PublicKey, Quorum, RingId, ServerId, Succession, Time,
-    View, VotingKeys,
+    Certificate, Epoch, Evidence, Height, Mandate, OfferedKey, PublicKey, Quorum, RingId, ServerId,
+    Succession, Time, View, VotingKeys,
 };
 
 /// A mandate for one ring, with what the server may need to know first.
@@ -22,7 +22,7 @@ pub struct Instruction {
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Report {
     /// What it would bring to a new epoch.
-    pub voting: VotingKeys,
+    pub voting: VotingKeys<OfferedKey>,
     pub seats: Vec<SeatReport>,
     pub doubts: Vec<Doubt>,
 }
@@ -41,7 +41,7 @@ pub struct Doubt {
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct SeatReport {
     pub ring: RingId,
-    /// The key that it has for the newest epoch.
+    /// The key that it signs with in the newest epoch, or else the key that it offers.
     pub voting: PublicKey,
     /// From the ring's founding.
     pub successions: Vec<Succession>,

@@ -163,7 +163,8 @@ impl Ring {
 
     /// Ends the epoch, and certifies the first head of the next.
     pub fn hand_over(&mut self) -> Moment {
-        let op = Op::Rekey { epoch: Epoch(0), voting: secret("new voting", 10).public() };
+        let voting = keel_proof::OfferedKey::new(&secret("new voting", 10), secret("identity", 10).public());
+        let op = Op::Rekey { epoch: Epoch(0), voting };
         self.apply(&secret("identity", 10), "", op);
         self.certify(START, None)
     }

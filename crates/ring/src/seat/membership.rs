@@ -111,7 +111,7 @@ impl Seat {
         let logged = step.sealer.is_synced(self.membership.joining_sync);
         if stocked && recent && logged && self.rejoin.is_done() && !self.catch_up.is_copying() {
             step.rare(self.ring(), "asked to join");
-            let (epoch, voting) = (self.term.committee.epoch, step.sealer.offer().of(self.ring()));
+            let (epoch, voting) = (self.term.committee.epoch, step.offer(self.ring()));
             self.ask_for_epoch(step, Op::Join { mandate: Box::new(mandate.clone()), epoch, voting });
         }
     }

@@ -77,9 +77,10 @@ impl Seat {
         } else {
             Activity::Rejoining
         };
+        let keys = &step.sealer.keys;
         SeatReport {
             ring: self.ring(),
-            voting: self.key(step),
+            voting: keys.key_in(self.ring()).unwrap_or(keys.offer(self.ring())).public(),
             successions: self.lineage.since(Epoch(0)).to_vec(),
             certificate: self.chain.certificate().cloned().map(Verified::into_inner),
             kept: self.term.kept.clone().map(Verified::into_inner),

@@ -3,21 +3,23 @@
 //! - R1. It replays its log, and then asks the others where the ring stands. It neither votes nor answers
 //!   until all have replied, or 2f after a short grace, and it has caught up with what they showed.
 //! - R2. If they show a signature that it made in this ring, beyond what its log held, the disk was rolled back. It
-//!   then gives up its voting key, as it does when it starts with no log.
+//!   then retires its voting key in this ring, and in no other: see [`crate::keyring`].
 //! - R3. A member whose key is not the ring's does not vote. It asks for a new epoch with its new key.
+//!   So does a member whose key another ring has retired, but that member votes meanwhile.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use keel_machine::Instant;
-use keel_proof::{Blob, Block, Claim, Entry, Epoch, Hash, Height, Op, Phase, Position, PublicKey, Request};
+use keel_proof::{Blob, Block, Claim, Entry, Epoch, Hash, Height, Member, Op, Phase, Position, Request};
 use keel_proof::{Seal, ServerId, View};
 use keel_wire::ring::{Standing, ToMember, Update};
 
 use super::Seat;
 use super::chain::Held;
 use super::execute::{pin, saved_inline};
+use crate::keyring::Keyring;
 use crate::record::{Promise, SeatRecord, Tip};
 use crate::step::Step;
 
@@ -101,12 +103,8 @@ impl Seat {
         able && self.holds_the_rings_key(step) && !self.term.promise.fenced
     }
 
-    pub(super) fn key(&self, step: &Step) -> PublicKey {
-        step.sealer.key_in(self.ring()).public()
-    }
-
     fn holds_the_rings_key(&self, step: &Step) -> bool {
-        self.term.committee.member(self.me).is_ok_and(|member| member.voting == self.key(step))
+        step.sealer.keys.key_in(self.ring()).is_some()
     }
 
     /// Replays this ring's records on top of its checkpoint.
@@ -189,7 +187,8 @@ impl Seat {
             self.rejoin.stage = Stage::Done;
             self.resume(step);
         }
-        if self.is_in_touch() && !self.holds_the_rings_key(step) && self.rejoin.next_try <= step.instant() {
+        let is_due = self.is_in_touch() && self.rejoin.next_try <= step.instant();
+        if is_due && step.sealer.keys.needs_change(self.ring()) {
             self.rejoin.next_try = step.instant() + EPOCH_REPEAT;
             if self.is_member() { self.ask_for_new_key(step) } else { self.ask_to_join(step) }
         }
@@ -252,16 +251,18 @@ impl Seat {
             !self.rejoin.remembers(epoch, claim) && self.is_ours(step, epoch, claim, seal)
         }) {
             step.rare(self.ring(), "found its disk rolled back");
-            step.forswear_key();
+            step.change_keys(|keys, entropy| keys.retire_in(self.ring(), entropy));
         }
     }
 
-    /// Whether our key signed this claim in this ring.
+    /// Whether this claim was signed in this ring, by a key that we might still use in it.
     fn is_ours(&self, step: &Step, epoch: Epoch, claim: Claim, seal: &Seal) -> bool {
         // ⚠ An offshoot's early epochs are its parent's. Votes in those epochs are in the parent's log, not this one.
         let committee = self.lineage.committee_at(epoch).filter(|committee| committee.ring == self.ring());
         committee.is_some_and(|committee| {
-            step.context.verifier.seal(&self.key(step), &committee.statement(claim), seal).is_ok()
+            let Ok(Member { voting, .. }) = committee.member(self.me) else { return false };
+            step.sealer.keys.usable_in(self.ring(), *voting).is_some()
+                && step.context.verifier.seal(voting, &committee.statement(claim), seal).is_ok()
         })
     }
 
@@ -270,15 +271,15 @@ impl Seat {
         if !self.rejoin.is_done() || self.catch_up.is_copying() {
             return;
         }
-        // A liar may have claimed our new key as its own, to keep us out.
-        let offer = |step: &Step| step.sealer.offer().of(self.ring());
-        let taken = self.term.committee.members.iter().any(|member| member.voting == offer(step));
-        if taken || self.sat_under_this_key(step) {
+        if self.sat_under_this_key(step) {
             step.rare(self.ring(), "came back with a retired key");
-            step.forswear_key();
+            step.change_keys(Keyring::add_key);
         }
         step.rare(self.ring(), "asked for a new voting key");
-        self.ask_for_epoch(step, Op::Rekey { epoch: self.term.committee.epoch, voting: offer(step) });
+        self.ask_for_epoch(
+            step,
+            Op::Rekey { epoch: self.term.committee.epoch, voting: step.offer(self.ring()) },
+        );
     }
 
     pub fn sat_under_this_key(&self, step: &Step) -> bool {
@@ -286,7 +287,7 @@ impl Seat {
             (0..self.term.committee.epoch.0).filter_map(|epoch| self.lineage.committee_at(Epoch(epoch)));
         earlier
             .filter_map(|committee| committee.member(self.me).ok())
-            .any(|member| member.voting == step.sealer.key().public())
+            .any(|member| member.voting == step.sealer.keys.newest().public())
     }
 
     /// Shows every member a request of this server's own, so that the leader is timed on it.

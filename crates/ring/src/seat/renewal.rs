@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use keel_proof::state::Note;
-use keel_proof::{Op, PublicKey, RingId};
+use keel_proof::{OfferedKey, Op, PublicKey, RingId, SecretKey};
 
 use super::Seat;
 use crate::step::Step;
@@ -13,7 +13,8 @@ const REPEAT: Duration = Duration::from_secs(2);
 impl Seat {
     /// The lineage has grown, and is in the log.
     pub(super) fn renew_key(&self, step: &mut Step) {
-        if self.ring() == RingId::CATALOG && step.sealer.catalog.follow(self.me, &self.lineage) {
+        step.sealer.keys.follow(self.me, &self.lineage);
+        if self.ring() == RingId::CATALOG && step.sealer.keys.catalog.follow(self.me, &self.lineage) {
             step.rare(self.ring(), "erased a key of the catalog");
             step.erase_old_keys();
         }
@@ -21,15 +22,17 @@ impl Seat {
 
     /// Keeps the catalog told of our next keys, for its handovers to name.
     pub(super) fn tick_renewal(&mut self, step: &mut Step) {
-        let seated = self.ring() == RingId::CATALOG && step.sealer.catalog.seated_in.is_some();
+        let seated = self.ring() == RingId::CATALOG && step.sealer.keys.catalog.seated_in.is_some();
         if !seated || step.instant() < self.membership.next_renewal {
             return;
         }
         self.membership.next_renewal = step.instant() + REPEAT;
-        let keys = step.sealer.catalog.all();
+        let keys = step.sealer.keys.catalog.all();
         let noted = self.chain.last().state.note::<Vec<PublicKey>>(Note::NextKeys(self.me));
-        if noted.is_ok_and(|noted| noted.as_ref() != Some(&keys)) {
-            self.ask_for_epoch(step, Op::NextKeys(keys));
+        if noted.is_ok_and(|noted| noted != Some(keys.iter().map(SecretKey::public).collect())) {
+            let identity = step.context.identity.public();
+            let offers = keys.iter().map(|key| OfferedKey::new(key, identity)).collect();
+            self.ask_for_epoch(step, Op::NextKeys(offers));
         }
     }
 }

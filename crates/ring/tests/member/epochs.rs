@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use keel_machine::{Event, Input};
 use keel_proof::{Certificate, Head, Member, Phase, ServerId, Succession, View};
+use keel_ring::keys_in;
 use keel_wire::admin::{Activity, Stocktaking};
 use keel_wire::ring::{Progress, Standing};
 
@@ -49,10 +50,9 @@ fn m2_m3_a_leaver_keeps_its_data_and_key_until_the_next_epoch_has_a_head_and_all
     let last = Head { handover: Some(Head::digest_of_successors(&successors)), ..head };
     let certificate = Certificate(stage.peers.quorum(&[0, 2, 3], Phase::Commit, 0, &last));
     let successions = vec![Succession::Handover { certificate: certificate.clone(), successors }];
-    // Only a key's record is of that length.
     let has_first_key = |stage: &Stage| {
-        let newest = stage.log.iter().rfind(|record| record.len() == stage.log[0].len());
-        newest == stage.log.first()
+        let newest = stage.log.iter().map(|record| keys_in(record)).rfind(|keys| !keys.is_empty());
+        newest.unwrap().iter().any(|held| held.public() == key("voting", 1).public())
     };
 
     let epoch = next.epoch;

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use keel_proof::map::MemoryNodes;
 use keel_proof::{Administrators, Block, Claim, Directory, Entry, Epoch, Founding, Hash, Head, Member, Op};
-use keel_proof::{Command, Mandate, Order, Seating, SiteId, Sitter, Time, Verifier, View};
+use keel_proof::{Command, Mandate, OfferedKey, Order, Seating, SiteId, Sitter, Time, Verifier, View};
 use keel_proof::{Phase, Quorum, Request, RingId, RingPlan, Role, Seal, SecretKey, Server, ServerId, Site};
 use keel_rules::{Executed, Rules};
 use keel_wire::ring::{NewView, Parcel, ToMember, ViewChange, Vote};
@@ -32,14 +32,18 @@ pub fn key(kind: &str, number: u32) -> SecretKey {
     SecretKey::from_seed(Hash::of(kind, &number).0)
 }
 
+fn second_key() -> OfferedKey {
+    OfferedKey::new(&key("second voting", 0), key("identity", 0).public())
+}
+
 /// The operation that ends the first epoch, if a member asks for it.
 pub fn rekey() -> Op {
-    Op::Rekey { epoch: Epoch(0), voting: key("second voting", 0).public() }
+    Op::Rekey { epoch: Epoch(0), voting: second_key() }
 }
 
 /// A member may ask for this any number of times, and is owed a certified refusal.
 pub fn futile() -> Op {
-    Op::Rekey { epoch: Epoch(9), voting: key("second voting", 0).public() }
+    Op::Rekey { epoch: Epoch(9), voting: second_key() }
 }
 
 fn founding() -> Founding {

@@ -4,7 +4,7 @@ use keel_proof::*;
 
 use crate::ring::*;
 
-fn rekey(epoch: u64, voting: PublicKey) -> Op {
+fn rekey(epoch: u64, voting: OfferedKey) -> Op {
     Op::Rekey { epoch: Epoch(epoch), voting }
 }
 
@@ -12,7 +12,7 @@ fn rekey(epoch: u64, voting: PublicKey) -> Op {
 fn a_new_key_ends_the_epoch_and_only_the_next_epoch_goes_on() {
     let mut ring = Ring::with_project();
     let (old, mut draft) = (ring.rules.clone(), ring.draft());
-    assert_eq!(draft.push(ring.entry(IDENTITY + 3, file(""), rekey(0, public(50)))), Ok(DONE));
+    assert_eq!(draft.push(ring.entry(IDENTITY + 3, file(""), rekey(0, offer(50, IDENTITY + 3)))), Ok(DONE));
     assert!(draft.is_closed());
     assert!(draft.push(ring.entry(OWNER, file("a"), save(Condition::Always, b"a"))).is_err());
     let handover = ring.commit(draft).head;
@@ -44,17 +44,49 @@ fn an_epoch_begins_only_at_a_handover() {
 #[test]
 fn only_a_members_identity_may_ask_for_this_epoch_and_a_sound_new_key() {
     let mut ring = Ring::with_project();
+    // R = the identity and s = 0 verifies under any key of small order.
+    let weak =
+        OfferedKey { key: PublicKey([0; 32]), proof: Signature(std::array::from_fn(|at| (at == 0).into())) };
     for (author, op, expected) in [
-        (OWNER, rekey(0, public(50)), DENIED),
-        (3, rekey(0, public(50)), DENIED),
-        (IDENTITY + 3, rekey(1, public(50)), OUTDATED),
-        (IDENTITY + 3, rekey(0, PublicKey([0; 32])), INVALID),
-        (IDENTITY + 3, rekey(0, public(2)), INVALID),
-        (IDENTITY + 3, rekey(0, public(3)), INVALID),
+        (OWNER, rekey(0, offer(50, OWNER)), DENIED),
+        (3, rekey(0, offer(50, 3)), DENIED),
+        (IDENTITY + 3, rekey(1, offer(50, IDENTITY + 3)), OUTDATED),
+        (IDENTITY + 3, rekey(0, weak), INVALID),
+        (IDENTITY + 3, rekey(0, offer(2, IDENTITY + 3)), INVALID),
+        (IDENTITY + 3, rekey(0, offer(3, IDENTITY + 3)), INVALID),
     ] {
         assert_eq!(ring.run(author, file(""), op), expected);
         assert_eq!(ring.tip.head.handover, None);
     }
+}
+
+/// A server shows its offer to every member, so a liar has the key and the proof before the ring does.
+#[test]
+fn a_liar_cannot_claim_the_key_that_another_server_offers() {
+    let (mut ring, wanted) = (Ring::with_project(), offer(50, IDENTITY + 3));
+    assert_eq!(ring.run(IDENTITY, file(""), rekey(0, wanted)), INVALID);
+    assert_eq!(ring.run(IDENTITY + 3, file(""), rekey(0, wanted)), DONE);
+
+    let mut catalog = Ring::new(RingId::CATALOG);
+    let start = catalog.rules.committee.range.start.clone();
+    assert_eq!(catalog.run(IDENTITY, start.clone(), Op::NextKeys(vec![offer(0, IDENTITY), wanted])), INVALID);
+    assert_eq!(catalog.run(IDENTITY + 3, start, Op::NextKeys(vec![offer(3, IDENTITY + 3), wanted])), DONE);
+}
+
+#[test]
+fn a_joiner_must_hold_the_key_that_it_offers() {
+    let mut ring = Ring::with_project();
+    let (committee, joiner) = (ring.rules.committee.clone(), IDENTITY + 9);
+    let mut to = Vec::from_iter(committee.members.iter().copied().map(Sitter::from));
+    to[3] = Sitter { server: ServerId(9), identity: public(joiner), ..to[3] };
+    let seating =
+        Seating { ring: committee.ring, from: committee.servers().collect(), to, expires: Time(u64::MAX) };
+    let order = Order::new(committee.cluster, Command::Seat(seating));
+    let order = ADMINISTRATORS.into_iter().fold(order, |order, signer| order.signed_by(&key(signer)));
+    let mandate = Mandate { charter: ring.rules.directory.founding.charter(), rotations: Vec::new(), order };
+    let join = |voting| Op::Join { mandate: Box::new(mandate.clone()), epoch: Epoch(0), voting };
+    assert_eq!(ring.run(joiner, file(""), join(offer(50, IDENTITY))), INVALID);
+    assert_eq!(ring.run(joiner, file(""), join(offer(50, joiner))), DONE);
 }
 
 #[test]
@@ -68,7 +100,7 @@ fn each_server_backs_off_up_to_a_cap_and_is_forgiven_in_time() {
         assert_eq!(ring.rekey(voting), DONE);
     }
     let epoch = ring.rules.committee.epoch.0;
-    assert_eq!(ring.run(IDENTITY, file(""), rekey(epoch, public(80))), DONE);
+    assert_eq!(ring.run(IDENTITY, file(""), rekey(epoch, offer(80, IDENTITY))), DONE);
 
     ring.wait(Duration::from_secs(20 * 7 * 24 * 3600));
     assert_eq!(ring.rekey(81), DONE);

@@ -36,6 +36,11 @@ pub fn key(number: u32) -> SecretKey {
     SecretKey::from_seed(Hash::of("test", &number).0)
 }
 
+/// This voting key, offered for the server with this identity.
+pub fn offer(voting: u32, identity: u32) -> OfferedKey {
+    OfferedKey::new(&key(voting), public(identity))
+}
+
 pub fn public(number: u32) -> PublicKey {
     key(number).public()
 }
@@ -204,7 +209,7 @@ impl Ring {
 
     /// The last server asks for this voting key. The others keep theirs, and go on certifying.
     pub fn rekey(&mut self, voting: u32) -> Outcome {
-        let op = Op::Rekey { epoch: self.rules.committee.epoch, voting: public(voting) };
+        let op = Op::Rekey { epoch: self.rules.committee.epoch, voting: offer(voting, IDENTITY + 3) };
         self.run(IDENTITY + 3, self.rules.committee.range.start.clone(), op)
     }
 

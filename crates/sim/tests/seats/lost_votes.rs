@@ -1,6 +1,7 @@
-//! A member gives up its voting key only when it is shown a vote that the same ring's log has lost.
+//! A member gives up its voting key only when it is shown a vote that the same ring's log has lost, and only in
+//! that ring.
 //!
-//! An offshoot's early epochs are its parent's, and a seat that was just opened remembers no vote. These attacks show
+//! An offshoot's early epochs are its parent's, and a seat that was just opened remembers no vote. Two attacks show
 //! such a seat a vote from the parent, which any certificate gives away.
 
 use std::cell::RefCell;
@@ -174,4 +175,37 @@ fn a_secondary_cannot_make_a_rings_past_members_erase_their_keys() {
         sim.forge(secondary, Node::Server(victim), show_parents_vote(offshoot, Vec::new(), vote));
     }
     assert_unharmed(&mut sim);
+}
+
+/// Whether this server's key in the ring is still the one that it was founded with.
+fn has_first_key(sim: &Sim, ring: RingId, server: ServerId) -> bool {
+    sim.committee(ring).member(server).unwrap().voting == key("voting", server.0).public()
+}
+
+/// A member comes back from a backup. One of its two rings shows it a lost vote, and the other needs its votes.
+#[test]
+fn a_key_that_one_ring_retires_still_votes_in_the_others_until_they_have_a_new_one() {
+    let mut sim = Sim::new(1, Shape { projects: 2, ..Shape::tolerating(1) }, Detail::Faults);
+    let (restored, absent, other) = (ServerId(2), ServerId(3), RingId(2));
+    let in_other = move |message: &Message| matches!(message, Message::Ring(ToRing::Member { ring, .. }) if *ring == other);
+    assert!(save_in(&mut sim, 0, "a").is_some() && save_in(&mut sim, 1, "a").is_some());
+
+    // The member casts no vote in the other ring after its backup, and so loses none there.
+    sim.lose(move |from, to, message| in_other(message) && [from, to].contains(&Node::Server(restored)));
+    sim.run_for(secs(1));
+    let backup = sim.back_up(restored);
+    sim.run_for(secs(2));
+    assert!(save_in(&mut sim, 0, "b").is_some());
+    sim.roll_back(&backup);
+    sim.reconnect();
+    sim.lose(move |from, to, message| in_other(message) && [from, to].contains(&Node::Server(absent)));
+    sim.start(restored);
+
+    assert!(sim.run_until(JOB, |sim| !has_first_key(sim, RING, restored)));
+    assert!(save_in(&mut sim, 0, "c").is_some() && save_in(&mut sim, 1, "c").is_some());
+    // Time for two checkpoints, which remove the old key's record.
+    sim.run_for(secs(25));
+    assert!(!has_first_key(&sim, other, restored) && !sim.has_on_disk(restored, &key("voting", restored.0)));
+    assert!(save_in(&mut sim, 1, "d").is_some());
+    assert_eq!(sim.check(), Ok(()));
 }

@@ -207,9 +207,9 @@ impl World {
 
     /// Ends the epoch.
     pub fn rekey(&mut self, member: ServerId) {
-        let (epoch, voting) =
-            (self.ring.lineage.committee().epoch, key("second voting", member.0.into()).public());
-        let entry = self.entry(&key("identity", member.0.into()), self.file(""), Op::Rekey { epoch, voting });
+        let (epoch, identity) = (self.ring.lineage.committee().epoch, key("identity", member.0.into()));
+        let voting = keel_proof::OfferedKey::new(&key("second voting", member.0.into()), identity.public());
+        let entry = self.entry(&identity, self.file(""), Op::Rekey { epoch, voting });
         self.certify(vec![entry]);
     }
 

@@ -22,6 +22,7 @@ pub const SITE: SiteId = SiteId(109);
 pub const PROJECT: ProjectId = ProjectId(110);
 pub const HASH: Hash = Hash([111; 32]);
 pub const CLUSTER: ClusterId = ClusterId(Hash([112; 32]));
+pub const OFFER: OfferedKey = OfferedKey { key: USER, proof: Signature([9; 64]) };
 pub const USER: PublicKey = PublicKey([113; 32]);
 pub const SIGNATURE: Signature = Signature([114; 64]);
 
@@ -212,7 +213,7 @@ pub fn report() -> Report {
         updates: 3,
     };
     Report {
-        voting: VotingKeys { rings: USER, catalog: USER },
+        voting: VotingKeys { rings: OFFER, catalog: OFFER },
         seats: vec![seat],
         doubts: vec![Doubt { server: SERVER, failed: 1, evasive: true }],
     }
