@@ -16,7 +16,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use keel_machine::{Action, Event, Instant, Kept, Part, Snapshot, Ticket, Write};
-use keel_proof::content::ChunkId;
+use keel_proof::content::{ChunkId, Visited};
 use keel_proof::state::Bookmark;
 use keel_proof::{Block, Committee, Hash, KeyRange, RingId, Time};
 use keel_wire::admin::Stocktaking;
@@ -59,7 +59,7 @@ struct Pass {
     time: Time,
     /// The keys whose versions are still to be met: the ring's own, and then its neighbours'.
     walks: VecDeque<(RingId, KeyRange)>,
-    /// Whether a neighbour may have versions that were not met.
+    /// Whether some chunks may not have been met, although the ring lacks none.
     in_doubt: bool,
     released: u64,
     /// The steps that need not wait for a tick.
@@ -67,6 +67,7 @@ struct Pass {
     /// In the first of the walks. `None` once all its versions have been met.
     bookmark: Option<Bookmark>,
     gatherings: VecDeque<Gathering>,
+    visited: Visited,
     needed: Needed,
     /// If anything is lacking, `needed` may be short.
     found: Stocktaking,
@@ -240,6 +241,7 @@ impl Census {
             earned: 0,
             bookmark: Some(Bookmark::default()),
             gatherings: VecDeque::new(),
+            visited: Visited::default(),
             needed: Needed { salt: self.salt, pages: BTreeMap::new() },
             found: Stocktaking { epoch: committee.epoch, ..Stocktaking::default() },
             swept_to: None,
@@ -274,12 +276,19 @@ impl Pass {
                 None => lacking += 1,
             }
         }
-        let mut shift = Shift::of(STEPS);
-        self.gatherings.retain_mut(|gathering| match gathering.advance(now, &mut shift, yard, out) {
-            Ok(progress) => progress != Progress::Complete,
-            Err(failure) => {
-                lacking += u64::from(!matches!(failure, Failure::Malformed(_)));
-                false
+        let (mut shift, visited) = (Shift::of(STEPS), &mut self.visited);
+        self.gatherings.retain_mut(|gathering| {
+            match gathering.advance(now, &mut shift, visited, yard, out) {
+                Ok(progress) => progress != Progress::Complete,
+                // Other versions may have left some of their chunks to this walk.
+                Err(Failure::Malformed(_)) => {
+                    self.in_doubt = true;
+                    false
+                }
+                Err(_) => {
+                    lacking += 1;
+                    false
+                }
             }
         });
         shift.met.iter().for_each(|chunk| self.needed.insert(chunk));

@@ -1,12 +1,12 @@
 //! Filling in the content of saves that were certified on other members' receipts.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
 use keel_machine::{Action, Instant, Lease, Snapshot};
-use keel_proof::content::Content;
-use keel_proof::{Block, Outcome, ProjectId, RingId};
+use keel_proof::content::{Content, Visited};
+use keel_proof::{Block, Outcome, ProjectId, RingId, Time};
 
 use crate::gather::{Failure, Gathering, Progress, Shift, Terms};
 use crate::yard::Yard;
@@ -19,10 +19,18 @@ const STEPS: usize = 64;
 /// The upload may still be on its way to us.
 const GRACE: Duration = Duration::from_millis(250);
 
+/// Gatherings of one ring that begin within such a period of its time skip each other's chunks. It is well
+/// under a receipt's lifetime, so the first one's lease still covers the last one's save.
+const SHARING_PERIOD: Duration = Duration::from_secs(60);
+
+/// A ring, and the number of a sharing period.
+type Group = (RingId, u64);
+
 #[derive(Default)]
 pub struct Fill {
     queued: VecDeque<(RingId, ProjectId, Content)>,
-    gatherings: Vec<Gathering>,
+    gatherings: Vec<(Group, Gathering)>,
+    visited: BTreeMap<Group, Visited>,
     next_tick: Instant,
 }
 
@@ -57,15 +65,14 @@ impl Fill {
             && let Some((ring, project, content)) = self.queued.pop_front()
         {
             // The lease guards against a census that passed this version's place before it was saved.
-            let terms = Terms {
-                lease: Some(Lease::Saved(yard.receipt_end(ring))),
-                source: None,
-                fetch_from: now + GRACE,
-            };
-            self.gatherings.extend(Gathering::new(ring, project, content, terms));
+            let until = yard.receipt_end(ring);
+            let terms = Terms { lease: Some(Lease::Saved(until)), source: None, fetch_from: now + GRACE };
+            let group = group_of(ring, yard);
+            self.gatherings.extend(Gathering::new(ring, project, content, terms).map(|it| (group, it)));
         }
-        self.gatherings.retain_mut(|gathering| {
-            match gathering.advance(now, &mut Shift::of(STEPS), yard, out) {
+        self.gatherings.retain_mut(|(group, gathering)| {
+            let visited = self.visited.entry(*group).or_default();
+            match gathering.advance(now, &mut Shift::of(STEPS), visited, yard, out) {
                 Ok(progress) => progress != Progress::Complete,
                 Err(Failure::Malformed(_)) => false,
                 Err(_) => {
@@ -74,14 +81,28 @@ impl Fill {
                 }
             }
         });
+        self.forget_idle_groups(yard);
         failed
     }
 
+    /// Keeps the groups that a gathering is in, and those that a queued save may yet join.
+    fn forget_idle_groups(&mut self, yard: &Yard) {
+        self.visited.retain(|group, _| {
+            let is_open = !self.queued.is_empty() && *group == group_of(group.0, yard);
+            is_open || self.gatherings.iter().any(|(of, _)| of == group)
+        });
+    }
+
     pub fn is_filling(&self, ring: RingId) -> bool {
-        self.gatherings.iter().any(|it| it.ring == ring) || self.queued.iter().any(|(of, ..)| *of == ring)
+        self.gatherings.iter().any(|(_, it)| it.ring == ring)
+            || self.queued.iter().any(|(of, ..)| *of == ring)
     }
 
     pub fn deadline(&self) -> Option<Instant> {
         (!self.queued.is_empty() || !self.gatherings.is_empty()).then_some(self.next_tick)
     }
+}
+
+fn group_of(ring: RingId, yard: &Yard) -> Group {
+    (ring, yard.receipt_end(ring).since(Time(0)).as_secs() / SHARING_PERIOD.as_secs())
 }

@@ -1,7 +1,7 @@
 //! Making sure that every chunk of some content is on the shelf, a bounded piece of work at a time.
 
 use keel_machine::{Action, Instant, Lease};
-use keel_proof::content::{ChunkId, Content, Need, Walk};
+use keel_proof::content::{ChunkId, Content, DistinctWalk, Visited};
 use keel_proof::{Hash, Invalid, ProjectId, RingId, ServerId};
 
 use crate::yard::Yard;
@@ -11,8 +11,7 @@ const MISSING: usize = 64;
 
 pub struct Gathering {
     pub ring: RingId,
-    project: ProjectId,
-    walk: Walk,
+    walk: DistinctWalk,
     terms: Terms,
     /// The chunks being fetched, each with the size that it must have. An index has none.
     missing: Vec<(Hash, Option<u64>)>,
@@ -59,13 +58,26 @@ impl Shift {
 
 impl Gathering {
     pub fn new(ring: RingId, project: ProjectId, content: Content, terms: Terms) -> Result<Self, Invalid> {
-        Ok(Self { ring, project, walk: Walk::distinct(content)?, terms, missing: Vec::new() })
+        Ok(Self { ring, walk: DistinctWalk::new(project, content)?, terms, missing: Vec::new() })
     }
 
+    /// What is below the `visited` indexes is left to the gatherings that reached them, unless one fails.
     pub fn advance(
         &mut self,
         now: Instant,
         shift: &mut Shift,
+        visited: &mut Visited,
+        yard: &mut Yard,
+        out: &mut Vec<Action>,
+    ) -> Result<Progress, Failure> {
+        self.walk_on(now, shift, visited, yard, out).inspect_err(|_| visited.clear())
+    }
+
+    fn walk_on(
+        &mut self,
+        now: Instant,
+        shift: &mut Shift,
+        visited: &mut Visited,
         yard: &mut Yard,
         out: &mut Vec<Action>,
     ) -> Result<Progress, Failure> {
@@ -83,11 +95,7 @@ impl Gathering {
                 return Ok(Progress::OutOfSteps);
             }
             shift.steps -= 1;
-            let (hash, size) = match self.walk.need() {
-                Some(Need::Data(piece)) => (piece.hash, Some(piece.size)),
-                Some(Need::Index(hash)) => (hash, None),
-                None => break,
-            };
+            let Some((ChunkId { hash, .. }, size)) = self.walk.need(visited) else { break };
             shift.met.push(self.id(hash));
             if !(self.secure(hash, size, self.terms.lease, yard, out)?
                 && (size.is_some() || self.open(hash, yard)?))
@@ -138,6 +146,6 @@ impl Gathering {
     }
 
     fn id(&self, hash: Hash) -> ChunkId {
-        ChunkId { project: self.project, hash }
+        ChunkId { project: self.walk.project(), hash }
     }
 }

@@ -4,11 +4,11 @@
 //! as the receipt, is synced.
 
 use std::collections::btree_map::Entry;
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use keel_machine::{Action, Event, Instant, Lease, Link, Part, Peer, Ticket};
-use keel_proof::content::{CHUNK_BYTES, ChunkId, Content};
+use keel_proof::content::{CHUNK_BYTES, ChunkId, Content, Visited};
 use keel_proof::{Blob, Hash, Invalid, PublicKey, RingId, ServerId};
 use keel_wire::depot::{OFFER_HASHES, Relay, Step, Uploader};
 use keel_wire::reply::{Declined, Reply};
@@ -20,8 +20,8 @@ use crate::yard::Yard;
 const CLAIMS: Quota = Quota { each: 128, all: 1024 };
 const WATCHES: Quota = Quota { each: 2048, all: 16 * 1024 };
 
-/// For one claim in one poll, so that a huge file takes turns with the others.
-const CLAIM_STEPS: usize = 256;
+/// For all claims in one poll. The users who have claims get equal shares.
+const POLL_STEPS: usize = 2 * CLAIMS.all;
 
 /// How long a file of one chunk is left to be pushed, before it is fetched.
 const PUSH_TIME: Duration = Duration::from_millis(800);
@@ -35,6 +35,7 @@ struct Quota {
 #[derive(Default)]
 pub struct Intake {
     claims: BTreeMap<Client, Claim>,
+    claims_begun: u64,
     /// Whether some claim can get further without waiting.
     stirred: bool,
     /// The clients to tell when an offered chunk has been fetched.
@@ -56,7 +57,11 @@ struct Upload {
 
 struct Claim {
     user: PublicKey,
+    /// A user's share of the steps goes to files of one index or none first, and then to the oldest claim. So only
+    /// one of the user's `visited` sets is growing at a time.
+    rank: (bool, u64),
     gathering: Gathering,
+    visited: Visited,
     stored: Event,
 }
 
@@ -115,15 +120,16 @@ impl Intake {
         }
         let wanted = if source.is_some() { lacking.clone() } else { Vec::new() };
         out.push(upload.client.reply(Reply::Stock { held, lacking }));
+        let mut all: usize = self.watches_by_user.values().sum();
         for chunk in wanted.into_iter().map(|hash| upload.chunk(hash)) {
             let mine = self.watches_by_user.get(&upload.user).copied().unwrap_or(0);
-            let all: usize = self.watches_by_user.values().sum();
             if mine >= WATCHES.each || all >= WATCHES.all || !yard.want(now, ring, chunk, source) {
                 return Err(Declined::Busy);
             }
             if let Entry::Vacant(watch) = self.watches.entry(chunk).or_default().entry(upload.client) {
                 watch.insert(upload.user);
                 self.watches_by_user.insert(upload.user, mine + 1);
+                all += 1;
             }
         }
         Ok(())
@@ -156,7 +162,9 @@ impl Intake {
         .map_err(|why| yard.seats.invalid(ring, &why))?;
         let stored =
             Event::Stored { to: Peer::Client(upload.client.0), tag, ring, project, content, expires };
-        self.claims.insert(upload.client, Claim { user: upload.user, gathering, stored });
+        self.claims_begun += 1;
+        let (rank, visited) = ((content.depth > 1, self.claims_begun), Visited::default());
+        self.claims.insert(upload.client, Claim { user: upload.user, rank, gathering, visited, stored });
         self.stirred = true;
         Ok(())
     }
@@ -203,9 +211,14 @@ impl Intake {
     }
 
     fn advance_claims(&mut self, now: Instant, yard: &mut Yard, out: &mut Vec<Action>) {
-        let mut complete = Vec::new();
-        self.claims.retain(|client, claim| {
-            let progress = claim.gathering.advance(now, &mut Shift::of(CLAIM_STEPS), yard, out);
+        let mut order = Vec::from_iter(self.claims.iter().map(|(client, claim)| (claim.rank, *client)));
+        order.sort_unstable();
+        let users = BTreeSet::from_iter(self.claims.values().map(|claim| claim.user)).len();
+        let (mut shares, mut complete) = (BTreeMap::new(), Vec::new());
+        for (_, client) in order {
+            let claim = self.claims.get_mut(&client).expect("it was just listed");
+            let share = shares.entry(claim.user).or_insert_with(|| Shift::of(POLL_STEPS / users));
+            let progress = claim.gathering.advance(now, share, &mut claim.visited, yard, out);
             match &progress {
                 Ok(Progress::Waiting) => {}
                 Ok(Progress::OutOfSteps) => self.stirred = true,
@@ -217,8 +230,10 @@ impl Intake {
                     Failure::Malformed(why) => yard.seats.invalid(claim.gathering.ring, why),
                 }))),
             }
-            matches!(progress, Ok(Progress::Waiting | Progress::OutOfSteps))
-        });
+            if !matches!(progress, Ok(Progress::Waiting | Progress::OutOfSteps)) {
+                self.claims.remove(&client);
+            }
+        }
         if !complete.is_empty() {
             let ticket = yard.shelf.sync(out);
             self.unsynced.extend(complete.into_iter().map(|stored| (ticket, stored)));

@@ -45,6 +45,8 @@ pub enum Write {
     /// A kept chunk may not be discarded until a head stamped later than the end of its leases.
     /// Once it is synced so is the chunk, whichever part wrote it.
     Lease(ChunkId, Lease),
+    /// Makes a kept chunk count as one of this part's writes, since another part may have written it and not synced it.
+    Adopt(ChunkId),
     /// Spares chunks, kept or yet to be written, for a head of this ring with this time. It takes effect at
     /// once, and is not durable.
     Pin(RingId, Time, Pinned),

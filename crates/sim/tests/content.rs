@@ -8,12 +8,15 @@ use std::time::Duration;
 use keel_adversary::Attack;
 use keel_client::Error;
 use keel_client::core::Recency;
-use keel_proof::content::{Content, split};
-use keel_proof::{Blob, Condition, Hash, Metadata, Op, Outcome, Receipt, RingId, ServerId, Setting, SiteId};
+use keel_proof::content::{Chunk, Content, split};
+use keel_proof::{
+    Blob, Condition, Epoch, Hash, Metadata, Op, Outcome, Pass, Receipt, RingId, ServerId, Setting, SiteId,
+    encode,
+};
 use keel_sim::{Ask, CallId, Damage, Detail, Node, Shape, Sim, Told, key};
-use keel_wire::Message;
-use keel_wire::depot::{Step, ToDepot, Transfer};
+use keel_wire::depot::{Step, ToDepot, Transfer, Uploader};
 use keel_wire::ring::ToRing;
+use keel_wire::{Message, Tag};
 
 const ONE_CHUNK: usize = 900_000;
 const MANY_CHUNKS: usize = 3_000_000;
@@ -333,4 +336,48 @@ fn relays_that_are_slow_but_never_silent_are_gone_round() {
     let times = [1, 2, 3].map(|seed| save(&mut sim, &noise(seed, MANY_CHUNKS)));
     assert!(times[0] > 2 * healthy && times[2] < healthy * 3 / 2, "{healthy:?}, then {times:?}");
     assert_eq!(sim.check(), Ok(()));
+}
+
+/// Puts 2 MB of chunks on every member. They make up a well-formed file that mentions 37,000 chunks.
+fn upload_a_repetitive_file(sim: &mut Sim) -> Content {
+    let mut chunks = Vec::from_iter((0..192).map(|seed| Chunk::new(noise(seed, 32))));
+    let (mut pieces, mut parts) =
+        (Vec::from_iter(chunks.iter().map(|chunk| (chunk.hash, 32u64))), Vec::new());
+    for _ in 0..192 {
+        pieces.rotate_left(1);
+        chunks.push(Chunk::new(encode(&pieces).into()));
+        parts.push((chunks[chunks.len() - 1].hash, 192 * 32u64));
+    }
+    let root = Chunk::new(encode(&parts).into());
+    let content = Content { size: 192 * 192 * 32, root: root.hash, depth: 2 };
+    let pass =
+        Pass::new(&key("user", USER as u32), sim.directory.cluster, &key("link", USER as u32).public());
+    let uploader = Uploader { tag: Tag(0), pass, ring: RingId(1), epoch: Epoch(0), project: sim.projects[0] };
+    for Chunk { bytes, .. } in chunks.into_iter().chain([root]) {
+        let put = Message::Depot(ToDepot::Upload(uploader, Step::Put { bytes, relays: Vec::new() }));
+        sim.shape.primaries().into_iter().for_each(|member| sim.pester(USER, member, put.clone()));
+    }
+    sim.run_for(secs(2));
+    content
+}
+
+/// Walking each of the 40 files would take the fill 29 s, and then the census 58 s.
+#[test]
+fn a_repetitive_file_under_many_names_delays_neither_the_fill_nor_the_census() {
+    let mut sim = cluster(Shape { secondaries: Vec::new(), ..Shape::tolerating(1) });
+    let (content, left_out) = (upload_a_repetitive_file(&mut sim), ServerId(3));
+    for name in 0..40 {
+        let op = Op::Save { condition: Condition::Always, content, metadata: Metadata::new() };
+        let call = sim.ask(USER, Ask::Administer(sim.file(&format!("copy {name}")), op));
+        saved(&mut sim, call);
+    }
+    sim.lose(move |from, to, message| {
+        let is_upload = matches!(from, Node::User(_)) && matches!(message, Message::Depot(_));
+        is_upload && to == Node::Server(left_out)
+    });
+    save(&mut sim, &noise(1000, MANY_CHUNKS));
+    assert!(sim.run_until(secs(8), |sim| sim.holds_all(left_out)), "the fill is held up");
+
+    sim.drop_chunks(left_out);
+    assert!(sim.run_until(secs(35), |sim| sim.holds_all(left_out)), "the census is held up");
 }

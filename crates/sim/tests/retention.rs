@@ -8,7 +8,7 @@ use keel_proof::{Blob, Condition, Found, Hash, Op, Outcome, Phase, ServerId, Set
 use keel_sim::{Ask, CallId, Detail, Dice, Node, Shape, Sim, Told};
 use keel_wire::Message;
 use keel_wire::ring::{ToMember, ToRing};
-use keel_wire::tree::{ToHolder, ToTree};
+use keel_wire::tree::{Purpose, ToHolder, ToTree};
 
 const NO_HISTORY: Setting = Setting::KeepVersions(Some(0));
 
@@ -190,4 +190,29 @@ fn churn(seed: u64) -> u64 {
 #[test]
 fn recurring_content_outlives_crashes_and_copies_under_short_retention() {
     assert!((0..12).map(churn).sum::<u64>() > 100);
+}
+
+#[test]
+fn a_copy_ends_though_a_version_expires_meanwhile_and_one_member_is_silent() {
+    let mut sim = cluster(1, Duration::from_millis(10), NO_HISTORY);
+    let (copier, faulty) = (ServerId(3), ServerId(0));
+    sim.kill(copier);
+    save(&mut sim, "a", b"old");
+    sim.run_for(secs(80));
+
+    // A real copy takes hours to reach its last chunk. This one takes a minute.
+    sim.lose(|_, _, message| {
+        matches!(message, Message::Tree(ToTree::Holder { message: ToHolder::Chunks(Purpose::Copy, _), .. }))
+    });
+    sim.start(copier);
+    sim.run_for(secs(5));
+    save(&mut sim, "a", b"new");
+    sim.run_for(secs(60));
+    assert_eq!(holders(&sim, b"old"), 0);
+
+    sim.reconnect();
+    sim.isolate(&[Node::Server(faulty)]);
+    save(&mut sim, "b", b"it needs the copier's vote");
+    assert!(sim.holds(copier, sim.projects[0], Hash::of_bytes(b"new")));
+    assert_eq!(sim.check(), Ok(()));
 }

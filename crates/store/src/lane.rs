@@ -117,7 +117,7 @@ impl Lane {
                 unreachable!("only the ring writes to the vote log")
             }
             Write::Chunk(id, bytes) => self.packer.append(id, &bytes)?,
-            Write::Lease(id, _) => self.packer.adopt(id)?,
+            Write::Lease(id, _) | Write::Adopt(id) => self.packer.adopt(id)?,
             Write::Pin(..) | Write::Unpin(..) | Write::Discard(..) => {}
             Write::Abandon(ring) => self.checkpoints.push(Chore::Abandon(ring)),
             Write::Scrubbed(note) => {

@@ -143,6 +143,7 @@ impl Store {
             }
             Write::Nodes(ring, nodes) => self.shared.nodes.queue(*ring, nodes),
             Write::Lease(id, lease) => self.or_fail(kept.lease(id, *lease)),
+            Write::Adopt(_) => {}
             Write::Discard(id, time) => {
                 if let Some(place) = self.or_fail(kept.discard(id, *time)) {
                     self.hot.remove(id);

@@ -54,8 +54,8 @@ struct Ask {
 pub struct Failure<W> {
     pub chunk: ChunkId,
     pub waiters: Vec<W>,
-    /// Whether they all answered.
-    pub denied: bool,
+    /// The sources that did not answer. The others denied having it, or lied.
+    pub unanswered: Vec<ServerId>,
 }
 
 impl<W> Pulls<W> {
@@ -66,6 +66,10 @@ impl<W> Pulls<W> {
 
     pub fn waiting(&self) -> usize {
         self.waiting
+    }
+
+    pub fn wants(&self, chunk: &ChunkId) -> bool {
+        self.pulls.contains_key(chunk)
     }
 
     pub fn deadline(&self) -> Option<Instant> {
@@ -140,7 +144,8 @@ impl<W> Pulls<W> {
                 fetches.entry(source).or_default().push(chunk);
             } else {
                 let Pull { waiters, asks, .. } = self.end(chunk);
-                failures.push(Failure { chunk, waiters, denied: asks.iter().all(|ask| ask.answered) });
+                let unanswered = asks.iter().filter(|ask| !ask.answered).map(|ask| ask.source).collect();
+                failures.push(Failure { chunk, waiters, unanswered });
             }
         }
         for (source, chunks) in fetches {

@@ -5,7 +5,8 @@ use crate::{Hash, Invalid, encode};
 
 /// At 40 bytes a child, both edges of any range in a terabyte cost under 64 KiB of index.
 const MAX_CHILDREN: usize = 192;
-const MIN_CHILDREN: usize = 48;
+/// Only the last index of a level has fewer.
+pub(super) const MIN_CHILDREN: usize = 48;
 
 /// Past the least, one child in this many ends its index.
 const ENDING_ODDS: u8 = 64;

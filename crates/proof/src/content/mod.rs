@@ -2,11 +2,12 @@
 //!
 //! - A file of up to [`CHUNK_BYTES`] is one data chunk, so its root is what `b3sum` prints.
 //! - A larger one is cut where its bytes say ([`Builder`]), so that an edit makes few new chunks.
-//! - An index chunk lists the hash and size of each child. Its author may be hostile: a [`Walk`]
-//!   checks every index that it opens.
+//! - An index chunk lists the hash and size of each child. Its author may be hostile: a reader's [`Walk`]
+//!   and a keeper's [`DistinctWalk`] check every index that they open.
 //! - Any range of a chunk verifies without the rest ([`Slice`]).
 
 mod build;
+mod distinct;
 mod index;
 mod slice;
 #[cfg(test)]
@@ -18,6 +19,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use crate::{Blob, Hash, Invalid, ProjectId};
 
 pub use build::{Builder, split};
+pub use distinct::{DistinctWalk, Visited};
 pub use index::Indexer;
 pub use slice::{Slice, Slicer};
 pub use walk::{Need, Piece, Walk};

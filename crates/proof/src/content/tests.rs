@@ -6,6 +6,7 @@ use super::*;
 use crate::encode;
 
 const MIB: usize = 1024 * 1024;
+const PROJECT: ProjectId = ProjectId(1);
 
 fn noise(seed: u8, length: usize) -> Vec<u8> {
     let mut bytes = vec![0; length];
@@ -30,6 +31,18 @@ fn pieces(mut walk: Walk, chunks: &BTreeMap<Hash, Blob>) -> Result<(Vec<Piece>, 
         }
     }
     Ok((pieces, index_bytes))
+}
+
+/// How many chunks a distinct walk tells of.
+fn steps(content: Content, chunks: &BTreeMap<Hash, Blob>, visited: &mut Visited) -> Result<usize, Invalid> {
+    let (mut walk, mut steps) = (DistinctWalk::new(PROJECT, content)?, 0);
+    while let Some((chunk, size)) = walk.need(visited) {
+        steps += 1;
+        if size.is_none() {
+            walk.open(&chunks[&chunk.hash])?;
+        }
+    }
+    Ok(steps)
 }
 
 /// The bytes of a range, and how many bytes it took to verify them.
@@ -133,7 +146,7 @@ fn a_terabyte_has_a_shallow_tree_that_an_insertion_barely_changes() {
         assert_eq!([found[0].hash, found[1].hash], [leaf(n - 1).root, leaf(n).root]);
         assert!(index_bytes < 56 * 1024);
     }
-    assert_eq!(pieces(Walk::distinct(content).unwrap(), &indexes).unwrap().0.len() as u64, COUNT);
+    assert_eq!(steps(content, &indexes, &mut Visited::default()), Ok(COUNT as usize + indexes.len()));
     let (_, edited) = build(&mut (0..1000).chain([COUNT]).chain(1000..COUNT));
     assert!(edited.keys().filter(|hash| !indexes.contains_key(hash)).count() < 20);
 }
@@ -151,11 +164,11 @@ fn an_index_that_lies_about_its_content_is_refused() {
         (Chunk::new(vec![0xff; 44].into()), 1),
     ];
     for (index, size) in lies {
-        let mut walk = Walk::distinct(Content { size, root: index.hash, depth: 1 }).unwrap();
+        let mut walk = DistinctWalk::new(PROJECT, Content { size, root: index.hash, depth: 1 }).unwrap();
         assert_eq!(walk.open(b"something else"), Err(Invalid::Content));
         assert!(matches!(walk.open(&index.bytes), Err(Invalid::Malformed(_))));
     }
-    assert!(Walk::distinct(Content { size: 1, root: hash, depth: 200 }).is_err());
+    assert!(DistinctWalk::new(PROJECT, Content { size: 1, root: hash, depth: 200 }).is_err());
     assert!(Walk::range(Content { size: u64::MAX, root: hash, depth: 3 }, 0..1).is_err());
 }
 
@@ -168,5 +181,23 @@ fn a_huge_file_made_of_repeats_is_walked_in_few_steps() {
         indexes.push(index);
     }
     assert!(content.size > 1 << 39);
-    assert_eq!(pieces(Walk::distinct(content).unwrap(), &by_hash(indexes)).unwrap().0.len(), 192);
+    let (indexes, mut visited) = (by_hash(indexes), Visited::default());
+    assert_eq!(steps(content, &indexes, &mut visited), Ok(indexes.len() + 1));
+    assert_eq!(steps(content, &indexes, &mut visited), Ok(1), "a second version with the same content");
+    let mut elsewhere = DistinctWalk::new(ProjectId(2), content).unwrap();
+    elsewhere.need(&mut visited);
+    elsewhere.open(&indexes[&content.root]).unwrap();
+    assert!(elsewhere.need(&mut visited).is_some(), "another project has chunks of its own");
+}
+
+#[test]
+fn only_the_last_index_of_a_level_may_be_short() {
+    let (short, full) = (index_of(&[(Hash::default(), 1); 47]), index_of(&[(Hash::default(), 1); 48]));
+    let (listed_short, listed_full) = ((short.hash, 47), (full.hash, 48));
+    for (children, is_valid) in [([listed_full, listed_short], true), ([listed_short, listed_full], false)] {
+        let root = index_of(&children);
+        let content = Content { size: 95, root: root.hash, depth: 2 };
+        let indexes = by_hash(vec![root, short.clone(), full.clone()]);
+        assert_eq!(steps(content, &indexes, &mut Visited::default()).is_ok(), is_valid);
+    }
 }

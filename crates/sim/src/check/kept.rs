@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use keel_machine::Disk;
-use keel_proof::content::{ChunkId, Content, Need, Walk, split};
+use keel_proof::content::{ChunkId, Content, DistinctWalk, Visited, split};
 use keel_proof::{Committee, Op, Outcome, ProjectId, ServerId};
 
 use super::expiry::may_have_expired;
@@ -60,16 +60,15 @@ pub fn receipt_is_earned(
     project: ProjectId,
     content: Content,
 ) -> Verdict {
-    let synced =
-        |hash| Some(ChunkId { project, hash }).filter(|id| disk.holds(id)).and_then(|id| disk.chunk(&id));
-    let whole = Walk::distinct(content).is_ok_and(|mut walk| {
-        loop {
-            match walk.need() {
-                Some(Need::Index(hash)) if synced(hash).is_some_and(|index| walk.open(&index).is_ok()) => {}
-                Some(Need::Data(piece)) if synced(piece.hash).is_some() => {}
-                need => break need.is_none(),
+    let (synced, visited) =
+        (|id| disk.holds(&id).then(|| disk.chunk(&id)).flatten(), &mut Visited::default());
+    let whole = DistinctWalk::new(project, content).is_ok_and(|mut walk| {
+        while let Some((chunk, size)) = walk.need(visited) {
+            if !synced(chunk).is_some_and(|bytes| size.is_some() || walk.open(&bytes).is_ok()) {
+                return false;
             }
         }
+        true
     });
     require(whole, "a receipt is for synced content", || format!("s{server} vouched for {content:?}"))
 }

@@ -109,7 +109,7 @@ impl SimulatedDisk {
     pub fn apply(&self, write: &Write) {
         let contents = &mut *self.contents.lock();
         match write {
-            Write::Record(_) | Write::Mark | Write::Forget | Write::Shred => {}
+            Write::Record(_) | Write::Mark | Write::Forget | Write::Shred | Write::Adopt(_) => {}
             Write::Chunk(id, bytes) => {
                 assert_eq!(Hash::of_bytes(bytes), id.hash, "a writer checks a chunk's hash");
                 let chunk = contents.chunks.entry(*id).or_default();
@@ -155,7 +155,9 @@ impl SimulatedDisk {
     pub fn harden(&self, write: &Write) {
         let contents = &mut *self.contents.lock();
         match write {
-            Write::Chunk(id, _) => _ = contents.chunks.entry(*id).and_modify(|chunk| chunk.synced = true),
+            Write::Chunk(id, _) | Write::Adopt(id) => {
+                _ = contents.chunks.entry(*id).and_modify(|chunk| chunk.synced = true)
+            }
             Write::Lease(id, _) => {
                 let harden = |chunk: &mut Chunk| (chunk.synced, chunk.synced_lease) = (true, chunk.lease);
                 contents.chunks.entry(*id).and_modify(harden);

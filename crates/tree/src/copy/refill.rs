@@ -1,10 +1,15 @@
 //! Fetches the content that a copied state refers to, from any of the other members, to keep for good.
+//!
+//! A chunk may be gone, because its version expired during the copy. The copy cannot know that, and never decides
+//! that a chunk is not needed. Once every member has denied having it, but for at most f that are silent, the copy
+//! goes on, and leaves the search to the depot. The depot goes by the ring's current state, and no member that is
+//! leaving deletes anything while the depot lacks a chunk.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use keel_machine::{Action, Event, Instant, Part, Write};
-use keel_proof::content::{ChunkId, Content, Need, Walk};
+use keel_proof::content::{ChunkId, Content, DistinctWalk, Visited};
 use keel_proof::{Blob, Committee, KeyRange, ProjectId, ServerId};
 use keel_wire::tree::Purpose;
 
@@ -19,11 +24,17 @@ const POLL_BYTES: usize = 1 << 20;
 const LOOKUP_BYTES: usize = 4096;
 /// A guess: an index does not say how large its child indexes are.
 const INDEX_BYTES: u64 = 16 << 10;
+/// A member is silent, and not just slow, if a chunk has been wanted for this long and it has delivered no other
+/// meanwhile. A denial does not count, since liars could take turns at denying for ever.
+const SILENCE: Duration = Duration::from_secs(10);
 
 pub struct Refill {
-    queue: VecDeque<(ProjectId, Walk)>,
+    queue: VecDeque<DistinctWalk>,
+    visited: Visited,
     pulls: Pulls<Wanted>,
     window: Window,
+    /// When each member last delivered a chunk that was wanted.
+    delivered: BTreeMap<ServerId, Instant>,
     bytes_kept: u64,
 }
 
@@ -31,15 +42,17 @@ struct Wanted {
     bytes: u64,
     asked: Instant,
     /// For an index: the walk that it holds up.
-    parked: Option<Box<Walk>>,
+    parked: Option<Box<DistinctWalk>>,
 }
 
 impl Refill {
     pub fn new() -> Self {
         Self {
             queue: VecDeque::new(),
+            visited: Visited::default(),
             pulls: Pulls::new(Purpose::Copy),
             window: Window::new(),
+            delivered: BTreeMap::new(),
             bytes_kept: 0,
         }
     }
@@ -50,8 +63,7 @@ impl Refill {
 
     pub fn add(&mut self, contents: Vec<(ProjectId, Content)>) {
         let filled = contents.into_iter().filter(|(_, content)| content.size > 0);
-        self.queue
-            .extend(filled.filter_map(|(project, content)| Some((project, Walk::distinct(content).ok()?))));
+        self.queue.extend(filled.filter_map(|(project, content)| DistinctWalk::new(project, content).ok()));
     }
 
     pub fn has_room(&self) -> bool {
@@ -72,20 +84,26 @@ impl Refill {
 
     pub fn receive(&mut self, turn: &mut Turn, from: ServerId, chunk: ChunkId, bytes: Option<Blob>) {
         let Some((bytes, waiters)) = self.pulls.receive(turn, from, chunk, bytes) else { return };
+        self.delivered.insert(from, turn.now.instant);
         for wanted in &waiters {
             let took = turn.now.instant.since(wanted.asked);
             self.window.settle(wanted.bytes, took.saturating_sub(turn.place.round_trip(from)));
         }
-        self.keep(turn, chunk, bytes, waiters);
+        for walk in waiters.into_iter().filter_map(|wanted| wanted.parked) {
+            self.open(*walk, &bytes);
+        }
+        self.keep(turn, chunk, bytes);
     }
 
-    fn keep(&mut self, turn: &mut Turn, chunk: ChunkId, bytes: Blob, waiters: Vec<Wanted>) {
-        for mut walk in waiters.into_iter().filter_map(|wanted| wanted.parked) {
-            // A malformed index is its author's fault, and leads to nothing that anyone could read.
-            if walk.open(&bytes).is_ok() {
-                self.queue.push_front((chunk.project, *walk));
-            }
+    fn open(&mut self, mut walk: DistinctWalk, index: &[u8]) {
+        // Malformed content is its author's fault, and gets no honest member's receipt.
+        if walk.open(index).is_err() {
+            walk.skip();
         }
+        self.queue.push_front(walk);
+    }
+
+    fn keep(&mut self, turn: &mut Turn, chunk: ChunkId, bytes: Blob) {
         self.bytes_kept += bytes.len() as u64;
         turn.out.push(Action::Write(Write::Chunk(chunk, bytes)));
     }
@@ -93,55 +111,83 @@ impl Refill {
     pub fn poll(&mut self, turn: &mut Turn, committee: &Committee) {
         let mut cost = 0;
         while cost < POLL_BYTES && self.can_go_on() {
-            cost += self.step(turn, &committee.range);
+            cost += LOOKUP_BYTES + self.step(turn, &committee.range);
         }
         let place = turn.place;
         for failure in self.pulls.poll(turn, || place.members(committee)) {
-            self.on_failure(turn, failure);
+            self.on_failure(turn, failure, committee.faults());
         }
     }
 
-    /// Takes the next chunk, and gives what that cost.
+    /// Takes the next chunk, and gives the bytes that it read from our disk.
     fn step(&mut self, turn: &mut Turn, range: &KeyRange) -> usize {
         // A half that has not yet shed the other's projects needs none of their content.
-        let Some((project, mut walk)) = self.queue.pop_front().filter(|(of, _)| range.meets(*of)) else {
+        let Some(mut walk) = self.queue.pop_front().filter(|walk| range.meets(walk.project())) else {
             return 0;
         };
-        let (hash, bytes, parked) = match walk.need() {
-            None => return 0,
-            Some(Need::Index(hash)) => (hash, INDEX_BYTES, Some(Box::new(walk))),
-            Some(Need::Data(piece)) => {
-                self.queue.push_front((project, walk));
-                (piece.hash, piece.size, None)
+        match walk.need(&mut self.visited) {
+            None => 0,
+            Some((index, None)) => self.take_index(turn, index, walk),
+            Some((data, Some(size))) => {
+                self.queue.push_front(walk);
+                self.take_data(turn, data, size)
             }
-        };
-        let (chunk, wanted) = (ChunkId { project, hash }, Wanted { bytes, asked: turn.now.instant, parked });
-        let Some(bytes) = turn.place.context.disk.chunk(&chunk) else {
-            self.want(turn, chunk, wanted);
-            return LOOKUP_BYTES;
-        };
-        // It may be only cached, or another part's write that is not yet synced. The disk drops a duplicate.
-        let cost = LOOKUP_BYTES + bytes.len();
-        self.keep(turn, chunk, bytes, vec![wanted]);
-        cost
-    }
-
-    fn want(&mut self, turn: &Turn, chunk: ChunkId, wanted: Wanted) {
-        self.window.ask(wanted.bytes);
-        self.pulls.want(turn.now.instant, chunk, wanted);
-    }
-
-    /// We keep asking while any member is silent. If all deny having a chunk, staying out of the ring would
-    /// not bring it back: the depot takes over the search.
-    fn on_failure(&mut self, turn: &mut Turn, Failure { chunk, waiters, denied }: Failure<Wanted>) {
-        if denied {
-            turn.rare("no member has a chunk");
-            turn.out.push(Action::Tell(Part::Depot, Event::Lacking(turn.ring, chunk)));
         }
-        for wanted in waiters {
-            self.window.settle(wanted.bytes, Duration::MAX);
-            if !denied {
-                self.want(turn, chunk, wanted);
+    }
+
+    fn take_index(&mut self, turn: &mut Turn, chunk: ChunkId, walk: DistinctWalk) -> usize {
+        let Some(bytes) = turn.place.context.disk.chunk(&chunk) else {
+            self.want(turn, chunk, INDEX_BYTES, Some(Box::new(walk)));
+            return 0;
+        };
+        let read = bytes.len();
+        self.open(walk, &bytes);
+        // It may be only cached. The disk drops a duplicate.
+        self.keep(turn, chunk, bytes);
+        read
+    }
+
+    /// A chunk that is kept is not read, since any number of indexes may list it. The scrub finds damage.
+    fn take_data(&mut self, turn: &mut Turn, chunk: ChunkId, size: u64) -> usize {
+        let disk = &turn.place.context.disk;
+        if self.pulls.wants(&chunk) {
+            return 0;
+        }
+        if disk.keeps(&chunk) {
+            self.bytes_kept = self.bytes_kept.saturating_add(size);
+            turn.out.push(Action::Write(Write::Adopt(chunk)));
+            return 0;
+        }
+        let Some(cached) = disk.chunk(&chunk) else {
+            self.want(turn, chunk, size, None);
+            return 0;
+        };
+        let read = cached.len();
+        self.keep(turn, chunk, cached);
+        read
+    }
+
+    fn want(&mut self, turn: &Turn, chunk: ChunkId, bytes: u64, parked: Option<Box<DistinctWalk>>) {
+        self.window.ask(bytes);
+        self.pulls.want(turn.now.instant, chunk, Wanted { bytes, asked: turn.now.instant, parked });
+    }
+
+    fn on_failure(&mut self, turn: &mut Turn, failure: Failure<Wanted>, faults: usize) {
+        let Failure { chunk, waiters, unanswered } = failure;
+        let Some(asked) = waiters.first().map(|wanted| wanted.asked) else { return };
+        let is_silent =
+            |member| turn.passed(self.delivered.get(member).map_or(asked, |last| asked.max(*last)) + SILENCE);
+        if unanswered.len() > faults || !unanswered.iter().all(is_silent) {
+            return waiters.into_iter().for_each(|wanted| self.pulls.want(turn.now.instant, chunk, wanted));
+        }
+        turn.rare("no member has a chunk");
+        turn.out.push(Action::Tell(Part::Depot, Event::Lacking(turn.ring, chunk)));
+        for Wanted { bytes, parked, .. } in waiters {
+            // Denials fill no link. A narrow window would wait out the silent members for each two chunks in turn.
+            self.window.settle(bytes, Duration::ZERO);
+            if let Some(mut walk) = parked {
+                walk.skip();
+                self.queue.push_front(*walk);
             }
         }
     }

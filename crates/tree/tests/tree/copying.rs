@@ -1,7 +1,9 @@
 //! Copies of a whole state.
 
+use std::sync::atomic::Ordering;
+
 use keel_machine::{Disk, Event, Snapshot};
-use keel_proof::content::{ChunkId, Need, Walk};
+use keel_proof::content::{CHUNK_BYTES, Chunk, ChunkId, Content, DistinctWalk, Visited};
 use keel_proof::map::NodeSource;
 use keel_proof::state::Bookmark;
 use keel_proof::*;
@@ -53,13 +55,13 @@ fn assert_whole(world: &World, copied: &Snapshot) {
         .contents(&keel_proof::KeyRange::born_in(RING), &Bookmark::default(), usize::MAX)
         .unwrap();
     assert!(contents.len() > 1000);
+    let visited = &mut Visited::default();
     for (project, content) in contents {
-        let mut walk = Walk::distinct(content).unwrap();
-        while let Some(need) = walk.need() {
-            let (Need::Index(hash) | Need::Data(content::Piece { hash, .. })) = need;
-            assert!(disk.keeps(&ChunkId { project, hash }));
-            if let Need::Index(_) = need {
-                walk.open(&disk.chunk(&ChunkId { project, hash }).unwrap()).unwrap();
+        let mut walk = DistinctWalk::new(project, content).unwrap();
+        while let Some((chunk, size)) = walk.need(visited) {
+            assert!(disk.keeps(&chunk));
+            if size.is_none() {
+                walk.open(&disk.chunk(&chunk).unwrap()).unwrap();
             }
         }
     }
@@ -118,6 +120,77 @@ fn nodes_left_by_a_broken_copy_do_not_vouch_for_their_content() {
     world.silence(&[]);
     world.restart(MEMBER);
     copy(&mut world, false);
+}
+
+/// 1.2 MB of chunks that make up a well-formed file of 3 GB.
+fn repetitive_file() -> (Content, Vec<Chunk>) {
+    let data = Chunk::new(vec![7; CHUNK_BYTES as usize].into());
+    let (piece, mut chunks, mut parts) = ((data.hash, CHUNK_BYTES), vec![data], Vec::new());
+    for children in 177..=192 {
+        chunks.push(Chunk::new(encode(&vec![piece; children as usize]).into()));
+        parts.push((chunks[chunks.len() - 1].hash, children * CHUNK_BYTES));
+    }
+    let root = Chunk::new(encode(&parts).into());
+    let content = Content { size: parts.iter().map(|(_, size)| size).sum(), root: root.hash, depth: 2 };
+    (content, [chunks, vec![root]].concat())
+}
+
+#[test]
+fn a_copy_works_for_each_distinct_chunk_and_not_for_each_mention() {
+    let (mut world, (content, chunks)) = (World::new(1), repetitive_file());
+    let entries =
+        (0..1001).map(|file| world.saving_chunks(&format!("file {file}"), content, &chunks)).collect();
+    world.certify(entries);
+    world.wipe(MEMBER);
+    copy(&mut world, false);
+    // The files mention 3 million chunks. Each file costs a few lookups of its root.
+    assert!(world.disks[&MEMBER].lookups.load(Ordering::Relaxed) < 10_000);
+    let carried = |(_, to, sent): (_, _, &ToHolder)| match sent {
+        ToHolder::Chunks(_, sent) if to == MEMBER => {
+            sent.iter().filter(|(id, _)| id.hash == chunks[0].hash).count()
+        }
+        _ => 0,
+    };
+    assert_eq!(world.traffic().map(carried).sum::<usize>(), 1);
+}
+
+/// Has a wiped member copy for `seconds`, while some members `lack` one chunk and the `silent` send none.
+fn copy_without_a_chunk(lack: &[u32], silent: &'static [u32], seconds: u64) -> (World, ChunkId) {
+    let mut world = with_files();
+    let chunk = ChunkId { project: world.project, hash: Hash::of_bytes(b"7") };
+    lack.iter().for_each(|id| drop(world.disks[&ServerId(*id)].chunks.lock().unwrap().remove(&chunk)));
+    world.wipe(MEMBER);
+    world.lagging.insert(MEMBER);
+    world.meddler = Box::new(|from, _, message| {
+        let is_chunks = matches!(between_holders(message), Some(ToHolder::Chunks(..)));
+        (!is_chunks || !silent.contains(&from.0)).then_some(ms(0))
+    });
+    world.tell(MEMBER, Event::Behind { lineage: world.ring.lineage.clone(), damaged: false });
+    world.run(ms(1000 * seconds));
+    (world, chunk)
+}
+
+fn has_copied(world: &World) -> bool {
+    world.told.iter().any(|(_, event)| matches!(event, Event::Copied(_)))
+}
+
+#[test]
+fn a_chunk_that_all_but_f_silent_members_deny_is_left_to_the_depot() {
+    let (world, chunk) = copy_without_a_chunk(&[0, 2], &[3], 25);
+    assert!(has_copied(&world));
+    assert!(
+        world.told.iter().any(|(_, event)| matches!(event, Event::Lacking(_, lacking) if *lacking == chunk))
+    );
+}
+
+#[test]
+fn a_copy_waits_for_a_chunk_while_its_only_holder_is_just_slow_or_more_than_f_are_silent() {
+    for (lack, silent, seconds) in [(&[0, 2][..], &[3][..], 8), (&[0], &[2, 3], 40)] {
+        let (mut world, _) = copy_without_a_chunk(lack, silent, seconds);
+        assert!(!has_copied(&world));
+        world.silence(&[]);
+        copy(&mut world, false);
+    }
 }
 
 /// Removes every leaf of a server's stored map.

@@ -1,6 +1,7 @@
 //! A disk in memory, which insists that nodes come children first.
 
 use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex};
 
 use keel_machine::{Disk, Kept, Snapshot, Write};
@@ -14,6 +15,8 @@ pub struct MemoryDisk {
     nodes: Mutex<BTreeMap<RingId, Arc<MemoryNodes>>>,
     /// Each with whether it is kept for good.
     pub chunks: Mutex<BTreeMap<ChunkId, (Blob, bool)>>,
+    /// How many times a chunk was read or looked up.
+    pub lookups: AtomicUsize,
     pub checkpoints: Mutex<BTreeMap<RingId, Snapshot>>,
 }
 
@@ -38,7 +41,7 @@ impl MemoryDisk {
                     map.insert(Arc::new(node));
                 }
             }
-            Write::Pin(..) => {}
+            Write::Pin(..) | Write::Adopt(_) => {}
             other => panic!("the tree has no business with {other:?}"),
         }
     }
@@ -57,10 +60,12 @@ impl Disk for MemoryDisk {
     }
 
     fn chunk(&self, id: &ChunkId) -> Option<Blob> {
+        self.lookups.fetch_add(1, Ordering::Relaxed);
         self.chunks.lock().unwrap().get(id).map(|(bytes, _)| bytes.clone())
     }
 
     fn kept(&self, id: &ChunkId) -> Option<Kept> {
+        self.lookups.fetch_add(1, Ordering::Relaxed);
         let chunks = self.chunks.lock().unwrap();
         let (bytes, _) = chunks.get(id).filter(|(_, kept)| *kept)?;
         Some(Kept { size: bytes.len() as u64, lease: None })

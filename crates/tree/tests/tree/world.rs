@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use keel_machine::*;
 use keel_proof::catalog::{Fact, Project, Record};
-use keel_proof::content::{ChunkId, split};
+use keel_proof::content::{Chunk, ChunkId, Content, split};
 use keel_proof::*;
 use keel_tree::Holder;
 use keel_wire::reply::Reply;
@@ -185,11 +185,16 @@ impl World {
 
     /// An entry that saves these bytes, which the members now hold.
     pub fn saving(&mut self, path: &str, bytes: &[u8]) -> Entry {
-        let (project, (content, chunks)) = (self.project, split(bytes.to_vec().into()));
+        let (content, chunks) = split(bytes.to_vec().into());
+        self.saving_chunks(path, content, &chunks)
+    }
+
+    pub fn saving_chunks(&mut self, path: &str, content: Content, chunks: &[Chunk]) -> Entry {
+        let project = self.project;
         for member in self.ring.members().iter().filter(|member| !self.lagging.contains(member)) {
-            for chunk in &chunks {
-                self.disks[member]
-                    .write(Write::Chunk(ChunkId { project, hash: chunk.hash }, chunk.bytes.clone()));
+            for chunk in chunks {
+                let id = ChunkId { project, hash: chunk.hash };
+                self.disks[member].chunks.lock().unwrap().insert(id, (chunk.bytes.clone(), true));
             }
         }
         let op = Op::Save { condition: Condition::Always, content, metadata: Metadata::new() };
