@@ -36,4 +36,4 @@ pub use hello::{Dialer, Refusal};
 pub use network::Network;
 pub use socket::{congestion_control, listen};
 pub use strands::Dialled;
-pub use wan::Wan;
+pub use wan::{Direction, Queueing, Wan};

@@ -16,15 +16,38 @@ const WINDOW_BYTES: usize = 2 * FRAME_BYTES;
 /// Charged for each frame besides its bytes, so that empty ones are bounded too.
 const FRAME_OVERHEAD_BYTES: usize = 64;
 
+/// A large frame joins a link's queue in pieces of this size, between which other connections get their turn.
+const PIECE_BYTES: usize = 64 * 1024;
+
 pub trait Wan: Send + Sync {
     /// The one-way delay between this server and a dialer, or `None` while they are cut off.
     /// It is asked for every frame.
     fn delay(&self, dialer: Dialer) -> Option<Duration>;
 
+    /// Puts bytes into the queues of any limited links between this server and a dialer.
+    fn queue(&self, _: Dialer, _: Direction, _bytes: usize) -> Queueing {
+        Queueing::default()
+    }
+
     /// Whether this dialer is never delayed or cut off, so that its connections can be left alone.
     fn spares(&self, _: Dialer) -> bool {
         false
     }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Direction {
+    FromDialer,
+    ToDialer,
+}
+
+/// What bytes that were just queued have to wait for, besides the delay.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Queueing {
+    /// Until the links have sent them.
+    pub sent_in: Duration,
+    /// Until the queues have room for more. A real link would drop what came sooner.
+    pub room_in: Duration,
 }
 
 /// The stretch of the wide area that one connection crosses.
@@ -38,6 +61,23 @@ impl Path {
     /// When a frame that sets out now arrives, if it does.
     pub fn arrival(&self) -> Option<Instant> {
         self.wan.delay(self.dialer).map(|delay| Instant::now() + delay)
+    }
+
+    /// When a reply of this size arrives, if it does. Replies cannot wait, so they may overfill a queue.
+    pub fn arrival_of_reply(&self, bytes: usize) -> Option<Instant> {
+        Some(self.arrival()? + self.wan.queue(self.dialer, Direction::ToDialer, bytes).sent_in)
+    }
+
+    /// Waits until the links have taken a frame from the dialer. Returns when it arrives, if it does.
+    async fn carry(&self, bytes: usize) -> Option<Instant> {
+        let mut arrival = self.arrival()?;
+        for queued in (0..bytes).step_by(PIECE_BYTES) {
+            let queueing =
+                self.wan.queue(self.dialer, Direction::FromDialer, PIECE_BYTES.min(bytes - queued));
+            arrival = self.arrival()? + queueing.sent_in;
+            sleep_until(Instant::now() + queueing.room_in).await;
+        }
+        Some(arrival)
     }
 
     /// Takes the two round trips that the handshakes of TCP and TLS would have. `None` if cut off.
@@ -67,7 +107,7 @@ pub(crate) struct Arrivals<T>(mpsc::UnboundedReceiver<InFlight<T>>);
 impl<T> Departures<T> {
     pub async fn send(&self, frame: T, bytes: usize) {
         let share = Arc::clone(&self.window).acquire_many_owned((bytes + FRAME_OVERHEAD_BYTES) as u32);
-        if let (Ok(share), Some(arrival)) = (share.await, self.path.arrival()) {
+        if let (Ok(share), Some(arrival)) = (share.await, self.path.carry(bytes).await) {
             let _ = self.sender.send((arrival, frame, share));
         }
     }

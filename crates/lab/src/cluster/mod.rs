@@ -23,8 +23,8 @@ pub use usage::{Usage, peak_memory};
 use crate::clock::Clock;
 use crate::folder::RunFolder;
 use crate::formats::run_info::RunInfo;
-use crate::plan::{Plan, Seat, Wan};
-use crate::wan::Namespaces;
+use crate::plan::{Plan, Seat};
+use crate::wan::WideArea;
 use process::Process;
 use tally::Tally;
 
@@ -33,18 +33,17 @@ pub struct Cluster {
     plan: &'static Plan,
     processes: Vec<Process>,
     tally: Arc<Mutex<Tally>>,
-    _namespaces: Option<Namespaces>,
+    wide_area: WideArea,
 }
 
 impl Cluster {
     /// Starts nothing yet.
     pub fn of(plan: &'static Plan, folder: &RunFolder) -> Result<Self> {
-        let netem = plan.setup.wan == Wan::Netem;
-        let namespaces = netem.then(|| Namespaces::shaped(&plan.setup.topology)).transpose()?;
+        let wide_area = WideArea::of(plan)?;
         let tally = Arc::new(Mutex::new(Tally::new(plan)));
-        let process = |seat| Process::new(plan, seat, folder, Arc::clone(&tally));
+        let process = |seat| Process::new(plan, seat, folder, wide_area.queues(), Arc::clone(&tally));
         let processes = plan.local_servers().map(process).collect();
-        Ok(Self { plan, processes, tally, _namespaces: namespaces })
+        Ok(Self { plan, processes, tally, wide_area })
     }
 
     /// Gives each server a new folder. It is done once: a voting key in a second log would lie.
@@ -69,13 +68,19 @@ impl Cluster {
 
     /// Carries out the faults, and returns after the last. Servers that are not running are started.
     pub async fn suffer(&mut self, clock: Clock) -> Result<()> {
-        try_join_all(self.processes.iter_mut().map(|process| process.suffer(clock))).await.map(drop)
+        let servers = try_join_all(self.processes.iter_mut().map(|process| process.suffer(clock)));
+        tokio::try_join!(servers, self.wide_area.follow(self.plan, clock)).map(drop)
     }
 
     /// Adds what the servers told. `lies` are those that this machine's clients caught.
     pub fn account(&self, lies: &BTreeMap<ServerId, u64>, info: &mut RunInfo) {
         let disks = self.processes.iter().map(|process| (process.seat, process.disk_bytes()));
         self.tally.lock().account(disks, lies, info);
+        self.wide_area.account(info);
+    }
+
+    pub fn wide_area(&self) -> &WideArea {
+        &self.wide_area
     }
 
     /// So far, as this machine's servers saw it.

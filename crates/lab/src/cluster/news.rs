@@ -13,7 +13,9 @@ use crate::wan::Reach;
 #[derive(Serialize, Deserialize)]
 pub(super) struct Briefing {
     pub folder: PathBuf,
-    pub namespace: Option<String>,
+    pub namespace: Option<PathBuf>,
+    /// Under `--wan builtin`: the file in which the servers share the limited links.
+    pub queues: Option<PathBuf>,
     pub reach: Reach,
     pub attacks: Vec<Binding>,
     /// Every server that mounts an attack of a kind that this one does, under whichever fault.

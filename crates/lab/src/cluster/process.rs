@@ -36,6 +36,7 @@ pub(super) struct Process {
     plan: &'static Plan,
     folder: Folder,
     log: PathBuf,
+    queues: Option<PathBuf>,
     tally: Arc<Mutex<Tally>>,
     start_unix_us: Option<i64>,
     running: Option<Running>,
@@ -49,9 +50,15 @@ struct Running {
 }
 
 impl Process {
-    pub fn new(plan: &'static Plan, seat: &'static Seat, run: &RunFolder, tally: Arc<Mutex<Tally>>) -> Self {
+    pub fn new(
+        plan: &'static Plan,
+        seat: &'static Seat,
+        run: &RunFolder,
+        queues: Option<PathBuf>,
+        tally: Arc<Mutex<Tally>>,
+    ) -> Self {
         let (folder, log) = (Folder::new(run.server(&seat.name)), run.log(&seat.name));
-        Self { seat, plan, folder, log, tally, start_unix_us: None, running: None }
+        Self { seat, plan, folder, log, queues, tally, start_unix_us: None, running: None }
     }
 
     pub fn found(&self, voting: Option<keel_proof::VotingKeys<SecretKey>>) -> Result<()> {
@@ -108,7 +115,8 @@ impl Process {
         let alike = self.plan.faults.iter().filter(|fault| attacks.iter().any(|own| own.kind == fault.kind));
         Briefing {
             folder: self.folder.path().into(),
-            namespace: wan::namespace(self.plan, self.seat.site),
+            namespace: wan::namespace(self.seat.node(&self.plan.setup)),
+            queues: self.queues.clone(),
             reach: Reach::of(self.plan, self.seat),
             accomplices: alike.flat_map(|fault| fault.servers.iter().copied()).collect(),
             attacks,

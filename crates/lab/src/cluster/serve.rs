@@ -21,7 +21,7 @@ use super::news::{Briefing, News, Sample};
 use crate::clock::{Clock, SECOND, duration, unix_us};
 use crate::formats::workload::FaultKind;
 use crate::plan::Binding;
-use crate::wan::{self, Builtin};
+use crate::wan::{self, Builtin, Queues};
 
 const SAMPLE_US: i64 = SECOND / 2;
 
@@ -43,7 +43,7 @@ struct Insider {
 pub fn command() -> Result<()> {
     set_parent_process_death_signal(Some(Signal::KILL))?;
     keel_server::log_to_stderr();
-    let Briefing { folder, namespace, reach, attacks, accomplices, start_unix_us } = hear()?;
+    let Briefing { folder, namespace, queues, reach, attacks, accomplices, start_unix_us } = hear()?;
     namespace.as_deref().map_or(Ok(()), wan::enter)?;
 
     let insider = Arc::new(Insider { attacks, accomplices, ..Insider::default() });
@@ -51,8 +51,9 @@ pub fn command() -> Result<()> {
         insider.begin(start);
     }
     let mut hooks = insider.hooks();
-    if !reach.is_direct() {
-        hooks.wan = Some(Arc::new(Builtin { reach, clock: Arc::clone(&insider.clock) }));
+    let queues = queues.as_deref().map(Queues::open).transpose()?;
+    if queues.is_some() || !reach.is_direct() {
+        hooks.wan = Some(Arc::new(Builtin { reach, queues, clock: Arc::clone(&insider.clock) }));
     }
     let server = Server::start(&Folder::new(folder), hooks)?;
     server.stop_on_sigterm();

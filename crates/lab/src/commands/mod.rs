@@ -8,7 +8,7 @@ pub mod up;
 use std::path::{Path, PathBuf};
 use std::{env, fs};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, bail};
 use keel_client::{HOME_VARIABLE, Profile};
 use keel_proof::{Hash, SiteId};
 use tokio::process::Command;
@@ -18,7 +18,7 @@ use crate::folder::RunFolder;
 use crate::formats::hosts::{self, Host, HostRole};
 use crate::formats::topology::Topology;
 use crate::formats::workload::Workload;
-use crate::plan::{Plan, Setup, Sharing, Wan};
+use crate::plan::{Node, Plan, Setup, Sharing, Wan};
 use crate::wan;
 
 /// Clear of the ports that `--hosts` uses, and of the ephemeral ones.
@@ -34,7 +34,7 @@ struct ClusterArgs {
     /// One more line of workload, after the files, such as duration_s=20 or cluster.sync_ms=5.
     #[arg(long, value_name = "KEY=VALUE")]
     set: Vec<String>,
-    /// What delays the links between sites.
+    /// What shapes the links between sites.
     #[arg(long, value_enum, default_value_t)]
     wan: Wan,
 }
@@ -44,11 +44,6 @@ impl ClusterArgs {
     fn setup(&self) -> Result<Setup> {
         let topology = self.topology.as_deref().map_or_else(|| Ok(Topology::tidewater()), Topology::load)?;
         let workload = Workload::load(&self.files, &self.set, &topology)?;
-        ensure!(
-            self.wan == Wan::None || !(workload.has_loss() || workload.has_limits()),
-            "--wan {} cannot lose packets or limit links; shape the links, and use --wan none",
-            self.wan
-        );
         Ok(Setup {
             topology: topology.scaled(workload.cluster.delay_scale),
             workload,
@@ -93,10 +88,6 @@ struct MachineArgs {
 impl MachineArgs {
     fn spread(&self, setup: &mut Setup) -> Result<()> {
         let (Some(file), Some(me)) = (&self.hosts, &self.me) else { return Ok(()) };
-        ensure!(
-            setup.wan != Wan::Netem,
-            "--wan netem is for one machine; shape the links, and use --wan none"
-        );
         setup.hosts = hosts::load(file, &setup.topology)?;
         let place = setup.hosts.iter().position(|host| host.name == *me);
         setup.me = place.with_context(|| format!("{}: no machine is named {me}", file.display()))?;
@@ -121,12 +112,13 @@ fn owner_profile(plan: &Plan, folder: &RunFolder, site: usize) -> Result<Profile
 }
 
 /// A `keel` that lies beside this program comes first on the command's path.
-fn as_user(plan: &Plan, profile: &Path, site: usize, words: &[String]) -> Result<Command> {
+fn as_user(profile: &Path, site: usize, words: &[String]) -> Result<Command> {
     let beside = env::current_exe()?.parent().map(Path::to_owned);
     let path = env::var_os("PATH").unwrap_or_default();
     let path = env::join_paths(beside.into_iter().chain(env::split_paths(&path)))?;
 
-    let inside = wan::namespace(plan, site).map(|name| ["ip".into(), "netns".into(), "exec".into(), name]);
+    let inside =
+        wan::namespace(Node::site(site)).map(|file| ["nsenter".into(), format!("--net={}", file.display())]);
     let mut words = inside.iter().flatten().chain(words);
     let mut command = Command::new(words.next().context("no command was given")?);
     command.args(words).env(HOME_VARIABLE, profile).env("PATH", path).kill_on_drop(true);

@@ -210,7 +210,7 @@ async fn operate(
 ) -> Result<Option<(ExitStatus, i64)>> {
     let Some(program) = words.first() else { return Ok(None) };
     let mut command =
-        as_user(plan, &std::path::absolute(folder.profile())?, plan.setup.hosts[plan.setup.me].site, words)?;
+        as_user(&std::path::absolute(folder.profile())?, plan.setup.hosts[plan.setup.me].site, words)?;
     clock.reach(0).await;
     let status = command.status().await.with_context(|| format!("cannot run {program}"))?;
     Ok(Some((status, clock.now())))

@@ -59,7 +59,7 @@ async fn host(plan: &'static Plan, folder: &RunFolder, site: usize, words: &[Str
     );
 
     let profile = owner_profile(plan, folder, site)?;
-    let mut command = as_user(plan, profile.folder(), site, words)?;
+    let mut command = as_user(profile.folder(), site, words)?;
     let start = async move || Ok(Gateway::start(&profile, &[], &Default::default())?);
     let gateway = wan::at_site(plan, site, start).await?;
     command.envs(gateway.environment(&gateway.keys()[0])).envs(gateway.rclone_environment());

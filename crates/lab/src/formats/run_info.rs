@@ -2,9 +2,9 @@
 //!
 //! Every field may be missing. Times are from the start of the measured run.
 
-use std::fs;
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
+use std::{fmt, fs};
 
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
@@ -15,6 +15,9 @@ use super::workload::{FaultKind, Workload};
 
 const FILE: &str = "run.json";
 
+/// The shaper has fallen behind if more than one packet in a hundred is later than this.
+const SHAPER_GRACE_MS: f64 = 5.0;
+
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 #[serde(default)]
 pub struct RunInfo {
@@ -23,12 +26,14 @@ pub struct RunInfo {
     pub cores: usize,
     /// When the measured run began.
     pub start_unix_us: i64,
-    /// `builtin`, `netem` or `none`.
+    /// `builtin`, `packets`, `netem` or `none`.
     pub wan: String,
     pub workload: Option<Workload>,
     /// With `delay_scale` applied.
     pub topology: Option<Topology>,
     pub echoes: Vec<Echo>,
+    /// Under `--wan packets`.
+    pub shaping: Option<Shaping>,
     pub faults: Vec<BoundFault>,
     /// Those of the preload and the warm-up too, at negative times.
     pub leader_changes: Vec<LeaderChange>,
@@ -53,6 +58,31 @@ pub struct Echo {
     pub to: String,
     pub at_us: i64,
     pub round_trip_us: i64,
+}
+
+/// What the shaper of `--wan packets` did during the measured run.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Shaping {
+    /// Those that it delivered.
+    pub packets: u64,
+    /// How much later than their links demand.
+    pub late_p50_ms: f64,
+    pub late_p99_ms: f64,
+    pub late_max_ms: f64,
+    /// Each direction of each link, with its name.
+    pub links: Vec<(String, Carriage)>,
+}
+
+/// What one direction of a link did with its packets.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Carriage {
+    /// Those that it sent, and their bytes with IP headers.
+    pub packets: u64,
+    pub bytes: u64,
+    /// Of those that it sent. Random loss between two sites is put down to the sender's site.
+    pub lost: u64,
+    /// Those that found its queue full.
+    pub dropped: u64,
 }
 
 /// A `[[fault]]` as it happened to this machine's servers. The report adds up those with one index.
@@ -113,6 +143,28 @@ pub struct Spread {
     pub to: String,
     /// `None` if it never did.
     pub after_us: Option<i64>,
+}
+
+impl Shaping {
+    /// Says so, if the links were worse than the workload asked for.
+    pub fn fell_behind(&self) -> Option<String> {
+        (self.late_p99_ms > SHAPER_GRACE_MS).then(|| {
+            format!(
+                "the shaper fell behind: its p99 was {} ms late, and {SHAPER_GRACE_MS} ms is allowed",
+                self.late_p99_ms
+            )
+        })
+    }
+}
+
+impl fmt::Display for Shaping {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { packets, late_p50_ms, late_p99_ms, late_max_ms, links } = self;
+        let lost: u64 = links.iter().map(|(_, link)| link.lost).sum();
+        let dropped: u64 = links.iter().map(|(_, link)| link.dropped).sum();
+        write!(f, "{packets} packets delivered, {lost} lost, {dropped} dropped; ")?;
+        write!(f, "ran late by a median of {late_p50_ms} ms, p99 {late_p99_ms} ms, most {late_max_ms} ms")
+    }
 }
 
 impl RunInfo {

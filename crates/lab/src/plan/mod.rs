@@ -6,6 +6,7 @@
 
 mod binding;
 mod files;
+mod links;
 mod people;
 mod schedule;
 mod servers;
@@ -20,9 +21,10 @@ use std::sync::Arc;
 
 pub use binding::Binding;
 pub use files::{FileId, preloaded_size};
+pub use links::{BEFORE_THE_RUN, Link, Links, Node, sending_time};
 pub use people::{People, Project};
 pub use schedule::{Job, Schedule, Task};
-pub use servers::{Seat, netem_address};
+pub use servers::Seat;
 pub use setup::{Setup, Sharing, Wan};
 
 use crate::clock::micros;
@@ -44,6 +46,7 @@ pub struct Plan {
 impl Plan {
     /// A process has one plan, which all its threads read until it ends.
     pub fn of(setup: Setup) -> Result<&'static Self> {
+        setup.check_wan()?;
         let servers = servers::seat(&setup)?;
         let directory = Arc::new(servers::found(&setup, &servers)?);
         let people = People::of(&setup, &directory)?;
@@ -63,6 +66,15 @@ impl Plan {
 
     pub fn site_name(&self, site: usize) -> &str {
         &self.setup.topology.sites[site]
+    }
+
+    pub fn link_name(&self, link: Link) -> String {
+        match link {
+            Link::FromPrimary(id) => format!("from {}", self.servers[id as usize].name),
+            Link::ToPrimary(id) => format!("to {}", self.servers[id as usize].name),
+            Link::FromSite(site) => format!("from {}", self.site_name(site)),
+            Link::ToSite(site) => format!("to {}", self.site_name(site)),
+        }
     }
 
     pub fn local_labs(&self) -> impl Iterator<Item = usize> {

@@ -5,7 +5,7 @@ use keel_proof::{
     Administrators, Directory, Layout, Role, SecretKey, Server, ServerId, Site, SiteId, Time, VotingKeys,
 };
 
-use super::{Plan, Setup, Wan};
+use super::{Node, Plan, Setup};
 use crate::formats::hosts::HostRole;
 
 #[derive(Clone, Debug)]
@@ -29,10 +29,17 @@ impl Seat {
 
     /// Where others reach it.
     pub fn address(&self, setup: &Setup) -> String {
-        match setup.wan {
-            Wan::Netem => format!("{}:{}", netem_address(self.site), self.port),
-            Wan::Builtin | Wan::None => format!("{}:{}", setup.hosts[self.machine].address, self.port),
+        if setup.wan.has_namespaces() {
+            format!("{}:{}", self.node(setup).address(), self.port)
+        } else {
+            format!("{}:{}", setup.hosts[self.machine].address, self.port)
         }
+    }
+
+    /// A primary is a host of its own only if its link is limited.
+    pub fn node(&self, setup: &Setup) -> Node {
+        let has_link = self.role == Role::Primary && setup.workload.network.primary_mbit_s.is_some();
+        Node { site: self.site, primary: has_link.then_some(self.id.0) }
     }
 
     /// On machines of the run's own, names need not resolve to a local address.
@@ -58,13 +65,14 @@ impl Plan {
         self.servers.iter().filter(|seat| seat.machine == self.setup.me)
     }
 
-    /// A site's echo runs beside its first primary, and is no part of the cluster.
+    /// A site's echo runs beside its first primary, but not behind that primary's link. It is no part of the cluster.
     pub fn echo(&self, site: usize) -> Seat {
         let beside = self.servers.iter().find(|seat| seat.site == site).expect("every site has a primary");
         let number = self.servers.len() + site;
         Seat {
             id: ServerId(number as u32),
             name: format!("{}-echo", self.site_name(site)),
+            role: Role::Secondary,
             port: self.setup.first_port + number as u16,
             ..beside.clone()
         }
@@ -74,11 +82,6 @@ impl Plan {
     pub fn beside(&self, server: &Seat) -> Seat {
         Seat { port: server.port + (self.servers.len() + self.setup.sites()) as u16, ..server.clone() }
     }
-}
-
-/// A site's address inside its network namespace.
-pub fn netem_address(site: usize) -> String {
-    format!("10.213.{}.{}", site / 250, site % 250 + 1)
 }
 
 pub(super) fn seat(setup: &Setup) -> Result<Vec<Seat>> {

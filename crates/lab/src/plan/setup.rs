@@ -3,9 +3,10 @@
 use std::fmt;
 use std::path::PathBuf;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 
+use super::links::MOST_SITES;
 use crate::formats::hosts::{Host, HostRole};
 use crate::formats::topology::Topology;
 use crate::formats::workload::Workload;
@@ -34,10 +35,12 @@ pub struct Setup {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, clap::ValueEnum)]
 #[serde(rename_all = "snake_case")]
 pub enum Wan {
-    /// Delay in user space. Needs no root.
+    /// Delay and rates in user space, with no loss. Needs no root.
     #[default]
     Builtin,
-    /// A network namespace for each site, shaped with tc.
+    /// The kernel's TCP in network namespaces, with its packets shaped in user space. Needs root.
+    Packets,
+    /// Network namespaces, shaped with tc. Needs root and netem.
     Netem,
     /// For links that are shaped already.
     None,
@@ -56,7 +59,33 @@ pub enum Sharing {
     Site,
 }
 
+impl Wan {
+    pub fn has_namespaces(self) -> bool {
+        matches!(self, Self::Packets | Self::Netem)
+    }
+}
+
 impl Setup {
+    /// Refuses a workload whose links the chosen wide area cannot give.
+    pub(super) fn check_wan(&self) -> Result<()> {
+        let (wan, is_one_machine) = (self.wan, self.hosts.len() == 1);
+        if wan.has_namespaces() {
+            ensure!(is_one_machine, "--wan {wan} is for one machine; shape the links, and use --wan none");
+            ensure!(self.sites() <= MOST_SITES, "--wan {wan} allows at most {MOST_SITES} sites");
+        }
+        if wan == Wan::Builtin {
+            ensure!(
+                !self.workload.has_loss(),
+                "--wan builtin cannot lose packets; use --wan packets, or shape the links and use --wan none"
+            );
+            ensure!(
+                is_one_machine || !self.workload.has_limits(),
+                "--wan builtin limits rates on one machine only; shape the links, and use --wan none"
+            );
+        }
+        Ok(())
+    }
+
     pub fn sites(&self) -> usize {
         self.topology.sites.len()
     }

@@ -7,7 +7,7 @@ use serde::Serialize;
 use super::measured::{Measured, milliseconds};
 use super::percentiles::Percentiles;
 use crate::clock::micros;
-use crate::formats::run_info::{BoundFault, LeaderChange, RunInfo};
+use crate::formats::run_info::{BoundFault, LeaderChange, RunInfo, Shaping};
 use crate::formats::topology::Topology;
 use crate::formats::workload;
 
@@ -39,6 +39,10 @@ pub(super) struct Network {
     pub wan: String,
     /// What the workload asked for, which `--wan none` leaves to others.
     pub table: Option<workload::Network>,
+    /// Over the whole measured run.
+    pub shaping: Option<Shaping>,
+    #[serde(skip)]
+    pub duration_s: f64,
     pub links: Vec<Link>,
     /// Round trips less the topology's.
     pub echo_lateness: Option<Percentiles>,
@@ -160,6 +164,8 @@ impl Network {
         Self {
             wan: info.wan.clone(),
             table: info.workload.as_ref().map(|workload| workload.network),
+            shaping: info.shaping.clone(),
+            duration_s: info.workload.as_ref().map_or(1.0, |workload| workload.duration_s),
             links: round_trips.into_iter().filter_map(link).collect(),
             allowance_ms: echo_lateness
                 .filter(|_| !is_shaped)

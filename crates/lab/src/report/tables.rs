@@ -25,8 +25,9 @@ macro_rules! row {
 }
 
 pub(super) fn of(report: &Report) -> Vec<Table> {
-    let shown = [throughput, waits, streams_of_saves, periods, content, faults, errors, costs, summary]
-        .map(|table| table(report));
+    let shown =
+        [throughput, waits, streams_of_saves, periods, content, faults, errors, costs, shaped_links, summary]
+            .map(|table| table(report));
     let details =
         [promises, places, streams, leaders, links].map(|table| Table { is_detail: true, ..table(report) });
     shown.into_iter().chain(details).filter(|table| !table.rows.is_empty()).collect()
@@ -89,6 +90,7 @@ fn summary(report: &Report) -> Table {
         rows.push(row!["leaders replaced", replaced]);
         rows.push(row!["wide area", wide_area(network)]);
     }
+    rows.extend(network.shaping.iter().map(|shaping| row!["shaper", shaping]));
     rows.extend(network.echo_lateness.iter().map(|late| {
         row![
             "echo ran late",
@@ -307,6 +309,15 @@ fn costs(report: &Report) -> Table {
         &["", "processes", "cores in all", "busiest", "largest, MB", "most links", "disk, MB", "sent, MB/s"],
         rows,
     )
+}
+
+fn shaped_links(report: &Report) -> Table {
+    let network = &report.conditions.network;
+    let rows = network.shaping.iter().flat_map(|shaping| &shaping.links).map(|(name, link)| {
+        let mbit_s = link.bytes as f64 * 8.0 / 1e6 / network.duration_s;
+        row![name, format!("{mbit_s:.1}"), link.packets, link.lost, link.dropped]
+    });
+    table("Links, over the whole run", &["", "Mbit/s", "packets sent", "lost", "dropped by the queue"], rows)
 }
 
 fn leaders(report: &Report) -> Table {

@@ -1,14 +1,18 @@
-//! Delay and cut-offs in user space. A server applies them to the connections that it accepts.
+//! Delay, limited rates and cut-offs in user space. A server applies them to the connections that it accepts.
 
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use keel_net::Dialer;
+use keel_net::{Dialer, Direction, Queueing};
 use serde::{Deserialize, Serialize};
 
+use super::queues::{Queues, monotonic_now};
 use crate::clock::Clock;
 use crate::formats::workload::FaultKind;
-use crate::plan::{Binding, Plan, Seat, Wan};
+use crate::plan::{BEFORE_THE_RUN, Binding, Link, Links, Node, Plan, Seat, Wan, sending_time};
+
+/// What IP and TCP add to each packet.
+const HEADER_BYTES: usize = 52;
 
 /// How one server is joined to everyone else.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -18,10 +22,15 @@ pub struct Reach {
     /// One way, by site. All zero unless the delay is builtin.
     delays: Vec<Duration>,
     cut_offs: Vec<Binding>,
+    links: Links,
+    /// The servers with lower ids are primaries that have links of their own.
+    limited_primaries: u32,
 }
 
 pub struct Builtin {
     pub reach: Reach,
+    /// `None` if no link is limited, or if something else limits the links.
+    pub queues: Option<Queues>,
     /// No fault holds until it is set.
     pub clock: Arc<OnceLock<Clock>>,
 }
@@ -31,19 +40,33 @@ impl Reach {
         let setup = &plan.setup;
         let delay = |site| match setup.wan {
             Wan::Builtin => Duration::from_secs_f64(setup.topology.delay_ms(seat.site, site) / 1e3),
-            Wan::Netem | Wan::None => Duration::ZERO,
+            Wan::Packets | Wan::Netem | Wan::None => Duration::ZERO,
         };
         Self {
             server: seat.id.0,
             site: seat.site,
             delays: (0..setup.sites()).map(delay).collect(),
             cut_offs: plan.faults.iter().filter(|fault| fault.kind == FaultKind::CutOff).cloned().collect(),
+            links: Links::of(setup),
+            limited_primaries: plan.servers.iter().filter_map(|seat| seat.node(setup).primary).count() as u32,
         }
     }
 
     /// Whether the links can be left alone.
     pub fn is_direct(&self) -> bool {
         self.cut_offs.is_empty() && self.delays.iter().all(Duration::is_zero)
+    }
+
+    /// The links between this server and a dialer.
+    fn route(&self, dialer: Dialer, direction: Direction) -> impl Iterator<Item = Link> {
+        let node = |site, server: Option<u32>| Node {
+            site,
+            primary: server.filter(|id| *id < self.limited_primaries),
+        };
+        let here = node(self.site, Some(self.server));
+        let there = node(dialer.site.0.into(), dialer.server.map(|server| server.0));
+        let route = if direction == Direction::ToDialer { here.route(there) } else { there.route(here) };
+        route.into_iter().flatten()
     }
 
     /// A site that is cut off stays whole, users included. A server that is cut off is alone.
@@ -55,6 +78,18 @@ impl Reach {
     }
 }
 
+impl Builtin {
+    /// The bytes join the queues of all their links at once, and have crossed when the slowest link has sent them.
+    fn queue_at(&self, now: Duration, dialer: Dialer, direction: Direction, bytes: usize) -> Queueing {
+        let Some(queues) = &self.queues else { return Queueing::default() };
+        let (links, run_us) = (&self.reach.links, self.clock.get().map_or(BEFORE_THE_RUN, Clock::now));
+        let wire_bytes = bytes + HEADER_BYTES * bytes.div_ceil(usize::from(links.table.mtu) - HEADER_BYTES);
+        let push = |link| Some(queues.push(link, now, sending_time(wire_bytes, links.mbit_s(link, run_us)?)));
+        let sent_in = self.reach.route(dialer, direction).filter_map(push).max().unwrap_or_default();
+        Queueing { sent_in, room_in: sent_in.saturating_sub(links.queue()) }
+    }
+}
+
 impl keel_net::Wan for Builtin {
     fn delay(&self, dialer: Dialer) -> Option<Duration> {
         let holds = |cut: &Binding| self.clock.get().is_some_and(|clock| cut.holds_at(clock.now()));
@@ -62,8 +97,14 @@ impl keel_net::Wan for Builtin {
         (!cut_off).then(|| self.reach.delays.get(usize::from(dialer.site.0)).copied().unwrap_or_default())
     }
 
+    fn queue(&self, dialer: Dialer, direction: Direction, bytes: usize) -> Queueing {
+        self.queue_at(monotonic_now(), dialer, direction, bytes)
+    }
+
     fn spares(&self, dialer: Dialer) -> bool {
-        self.reach.cut_offs.is_empty() && self.delay(dialer) == Some(Duration::ZERO)
+        let is_limited =
+            self.queues.is_some() && self.reach.route(dialer, Direction::ToDialer).next().is_some();
+        !is_limited && self.reach.cut_offs.is_empty() && self.delay(dialer) == Some(Duration::ZERO)
     }
 }
 
@@ -74,13 +115,40 @@ mod tests {
 
     use super::*;
     use crate::clock::{SECOND, unix_us};
+    use crate::wan::QueuesFile;
+
+    /// Servers 0 and 1 are primaries, at the sites of their numbers.
+    fn reach(server: u32, workload: &str) -> Reach {
+        let (delays, links) = (vec![Duration::ZERO; 2], Links::parse(workload));
+        Reach { server, site: server as usize, delays, cut_offs: Vec::new(), links, limited_primaries: 2 }
+    }
+
+    #[test]
+    fn a_primarys_link_is_shared_by_all_that_it_sends_and_makes_senders_wait_when_it_is_full() {
+        let file = QueuesFile::with_room_for(2).unwrap();
+        let [first, second] = [0, 1].map(|server| Builtin {
+            reach: reach(server, "network = { primary_mbit_s = 12, queue_ms = 15 }"),
+            queues: Some(Queues::open(&file.path()).unwrap()),
+            clock: Arc::default(),
+        });
+        // Ten full packets, which take 10 ms.
+        let send = |wan: &Builtin, server, direction| {
+            let queueing =
+                wan.queue_at(Duration::ZERO, Dialer { site: SiteId(0), server }, direction, 14_480);
+            (queueing.sent_in.as_millis(), queueing.room_in.as_millis())
+        };
+        assert_eq!(send(&first, None, Direction::ToDialer), (10, 0));
+        assert_eq!(send(&second, Some(ServerId(0)), Direction::FromDialer), (20, 5));
+        assert_eq!(send(&first, None, Direction::FromDialer), (10, 0));
+        assert!(!first.spares(Dialer { site: SiteId(0), server: None }));
+    }
 
     /// Whether server 0, at site 0, hears a user at its site, a user elsewhere, and server 1 elsewhere.
     fn hears(site: Option<usize>, server: u32, at: i64) -> [bool; 3] {
         let (kind, servers) = (FaultKind::CutOff, [server].into());
         let cut = Binding { index: 0, kind, at, until: None, servers, site, delay_ms: None };
-        let reach = Reach { server: 0, site: 0, delays: vec![Duration::ZERO; 2], cut_offs: vec![cut] };
-        let wan = Builtin { reach, clock: Arc::new(Clock::starting_at(unix_us()).into()) };
+        let reach = Reach { cut_offs: vec![cut], ..reach(0, "") };
+        let wan = Builtin { reach, queues: None, clock: Arc::new(Clock::starting_at(unix_us()).into()) };
         [(0, None), (1, None), (1, Some(ServerId(1)))]
             .map(|(site, server)| wan.delay(Dialer { site: SiteId(site), server }).is_some())
     }

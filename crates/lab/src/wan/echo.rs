@@ -48,7 +48,7 @@ async fn one_end(plan: &'static Plan, site: usize, clock: Clock) -> Result<Vec<E
 fn answer(plan: &Plan, site: usize) -> Result<()> {
     let (setup, seat) = (&plan.setup, plan.echo(site));
     let endpoint = Endpoint::server(plan.directory.cluster, &seat.identity(setup), &seat.record(setup));
-    let wan = Builtin { reach: Reach::of(plan, &seat), clock: Arc::default() };
+    let wan = Builtin { reach: Reach::of(plan, &seat), queues: None, clock: Arc::default() };
     let mirror = Arc::new(Mirror(Network::new(endpoint, Arc::clone(&plan.directory), Some(Arc::new(wan)))));
     let address = seat.listen_address(setup);
     let listener = keel_net::listen(&address).with_context(|| format!("cannot listen on {address}"))?;

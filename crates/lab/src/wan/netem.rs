@@ -1,158 +1,153 @@
-//! Delay in the kernel: a network namespace for each site, and a shaped veth pair for each two sites.
+//! `--wan netem`: the kernel shapes the links.
 //!
-//! Nothing is added to the machine's own namespace.
+//! ```text
+//! primary ── site ── router ══ the other sites' routers
+//! ```
+//!
+//! Each line is a veth pair. A token bucket at both ends of a single line limits its rate, and netem on
+//! the double lines delays and loses packets. Nothing is added to the machine's own namespace.
 
-use std::fs::File;
-use std::os::fd::AsFd;
-use std::process::Command;
+use std::fs;
+use std::net::Ipv4Addr;
 
-use anyhow::{Context, Result, ensure};
-use rustix::thread::{LinkNameSpaceType, move_into_link_name_space};
+use anyhow::{Context, Result};
 
+use super::{Namespace, Namespaces};
+use crate::clock::Clock;
 use crate::formats::topology::Topology;
-use crate::plan::netem_address;
+use crate::plan::{BEFORE_THE_RUN, Link, Links, Node};
 
-/// Packets in flight on one link. netem's default of 1,000 would drop at these delays.
+/// Packets in flight between two routers. netem's default of 1,000 would drop at these delays.
 const QUEUE_PACKETS: u32 = 1_000_000;
 
-/// Dropping it removes them.
-pub struct Namespaces {
-    sites: usize,
+/// A token bucket holds what its link sends in this long, and at least two packets.
+const BUCKET_S: f64 = 0.001;
+
+pub struct Netem<'a> {
+    hosts: &'a Namespaces,
+    /// By site.
+    routers: Vec<Namespace>,
+    topology: Topology,
+    links: Links,
 }
 
-impl Namespaces {
-    pub fn shaped(topology: &Topology) -> Result<Self> {
-        let namespaces = Self::joined(topology)?;
-        run_all(&shaping(topology)).context(
-            "--wan netem needs tc and a kernel with netem (sch_netem); --wan builtin needs neither",
+/// One end of a veth pair.
+struct End<'a> {
+    namespace: &'a Namespace,
+    device: String,
+    address: Ipv4Addr,
+    /// What is routed through this end.
+    reaches: String,
+}
+
+impl<'a> Netem<'a> {
+    pub fn shaped(hosts: &'a Namespaces, topology: &Topology, links: Links) -> Result<Self> {
+        let netem = Self::joined(hosts, topology, links).context("--wan netem needs a kernel with veth")?;
+        netem.shape(BEFORE_THE_RUN).context(
+            "--wan netem needs tc and a kernel with netem (sch_netem); --wan packets needs neither",
         )?;
-        Ok(namespaces)
+        Ok(netem)
     }
 
-    fn joined(topology: &Topology) -> Result<Self> {
-        let namespaces = Self { sites: topology.sites.len() };
-        run_all(&wiring(namespaces.sites))
-            .context("--wan netem needs root, ip, network namespaces and veth; --wan builtin needs none")?;
-        Ok(namespaces)
-    }
-}
-
-impl Drop for Namespaces {
-    fn drop(&mut self) {
-        for site in 0..self.sites {
-            // It may never have been made.
-            let _ = run(&format!("ip netns delete {}", name(site)));
+    /// Returns after the last change to a link.
+    pub async fn follow(&self, clock: Clock) -> Result<()> {
+        for at_us in self.links.changes_us() {
+            clock.reach(at_us).await;
+            self.shape(at_us)?;
         }
-    }
-}
-
-pub(super) fn name(site: usize) -> String {
-    format!("keel-lab-{}-{site}", std::process::id())
-}
-
-/// Moves this thread, and the threads that it starts, into a namespace.
-pub fn enter(namespace: &str) -> Result<()> {
-    File::open(format!("/run/netns/{namespace}"))
-        .and_then(|file| Ok(move_into_link_name_space(file.as_fd(), Some(LinkNameSpaceType::Network))?))
-        .with_context(|| format!("cannot enter the network namespace {namespace}"))
-}
-
-/// Each two sites, both ways round.
-fn pairs(sites: usize) -> impl Iterator<Item = (usize, usize)> {
-    (0..sites).flat_map(move |a| (0..sites).map(move |b| (a, b))).filter(|(a, b)| a != b)
-}
-
-fn wiring(sites: usize) -> Vec<String> {
-    let mut commands = Vec::new();
-    for site in 0..sites {
-        let (here, address) = (name(site), netem_address(site));
-        commands.push(format!("ip netns add {here}"));
-        commands.push(format!("ip -n {here} link set dev lo up"));
-        commands.push(format!("ip -n {here} address add {address}/32 dev lo"));
-    }
-    for (a, b) in pairs(sites).filter(|(a, b)| a < b) {
-        let (here, there) = (name(a), name(b));
-        commands.push(format!("ip -n {here} link add name to{b} type veth peer name to{a} netns {there}"));
-    }
-    for (a, b) in pairs(sites) {
-        let (here, from, to) = (name(a), netem_address(a), netem_address(b));
-        commands.push(format!("ip -n {here} link set dev to{b} up"));
-        commands.push(format!("ip -n {here} route add {to}/32 dev to{b} src {from}"));
-    }
-    commands
-}
-
-fn shaping(topology: &Topology) -> Vec<String> {
-    let shape = |(a, b)| {
-        let (here, us) = (name(a), (topology.delay_ms(a, b) * 1e3).round());
-        format!("tc -n {here} qdisc add dev to{b} root netem delay {us}us limit {QUEUE_PACKETS}")
-    };
-    pairs(topology.sites.len()).map(shape).collect()
-}
-
-fn run_all(commands: &[String]) -> Result<()> {
-    commands.iter().try_for_each(|command| run(command))
-}
-
-fn run(command: &str) -> Result<()> {
-    let words: Vec<&str> = command.split(' ').collect();
-    let output = Command::new(words[0]).args(&words[1..]).output().with_context(|| format!("`{command}`"))?;
-    ensure!(output.status.success(), "`{command}`: {}", String::from_utf8_lossy(&output.stderr).trim());
-    Ok(())
-}
-
-#[cfg(test)]
-mod tests {
-    use std::net::{TcpListener, TcpStream};
-    use std::path::Path;
-    use std::thread;
-    use std::time::{Duration, Instant};
-
-    use super::*;
-
-    fn topology() -> Topology {
-        let text = "sites = { a = {}, b = {}, c = {} }
-            round_trip_ms = { a = { b = 30, c = 151 }, b = { c = 80 } }";
-        Topology::parse("three.toml", text).unwrap()
+        Ok(())
     }
 
-    fn inside<T: Send>(site: usize, work: impl FnOnce() -> T + Send) -> T {
-        thread::scope(|scope| scope.spawn(|| enter(&name(site)).map(|()| work())).join()).unwrap().unwrap()
+    pub(super) fn joined(hosts: &'a Namespaces, topology: &Topology, links: Links) -> Result<Self> {
+        let routers = topology.sites.iter().map(|_| Namespace::new()).collect::<Result<_>>()?;
+        let netem = Self { hosts, routers, topology: topology.clone(), links };
+        let hosts = hosts.iter().map(|(node, namespace)| (namespace, node.address()));
+        for (namespace, address) in hosts.chain(netem.routers.iter().zip((0..).map(router_address))) {
+            namespace.run(&format!("ip address add {address}/32 dev lo"))?;
+            namespace.inside(|| Ok(fs::write("/proc/sys/net/ipv4/ip_forward", "1")?))?;
+        }
+        for node in netem.hosts.keys() {
+            netem.join(netem.access_link(*node).map(|(_, end)| end))?;
+        }
+        for (a, b) in netem.site_pairs().filter(|(a, b)| a < b) {
+            netem.join([netem.router_end(a, b), netem.router_end(b, a)])?;
+        }
+        Ok(netem)
     }
 
-    fn connect(from: usize, to: usize) -> Duration {
-        let listener = inside(to, || TcpListener::bind((netem_address(to), 0)).unwrap());
-        let began = Instant::now();
-        let stream = inside(from, || TcpStream::connect(listener.local_addr().unwrap()).unwrap());
-        assert_eq!(stream.local_addr().unwrap().ip().to_string(), netem_address(from));
-        began.elapsed()
-    }
-
-    #[test]
-    fn each_direction_is_shaped_to_half_the_round_trip() {
-        let commands = shaping(&topology());
-        assert_eq!(commands.len(), 6);
-        for (site, device) in [(0, "to2"), (2, "to0")] {
-            let shaped = format!("qdisc add dev {device} root netem delay 75500us limit 1000000");
-            assert!(commands.contains(&format!("tc -n {} {shaped}", name(site))));
+    /// A primary's link to its site, or a site's link to its router: each direction, and the end that sends on it.
+    fn access_link(&self, node: Node) -> [(Link, End<'_>); 2] {
+        let (namespace, address, site) = (&self.hosts[&node], node.address(), node.site);
+        let near = End { namespace, device: "uplink".into(), address, reaches: "default".into() };
+        if let Some(id) = node.primary {
+            let (site, device, reaches) = (Node::site(site), format!("primary{id}"), format!("{address}/32"));
+            let far = End { namespace: &self.hosts[&site], device, address: site.address(), reaches };
+            [(Link::FromPrimary(id), near), (Link::ToPrimary(id), far)]
+        } else {
+            let (address, reaches) = (router_address(site), subnet(site));
+            let far = End { namespace: &self.routers[site], device: "site".into(), address, reaches };
+            [(Link::FromSite(site), near), (Link::ToSite(site), far)]
         }
     }
 
-    /// It goes as far as this machine lets it, and where it is stopped the error must say why.
-    #[test]
-    fn the_sites_reach_each_other_and_leave_nothing_behind() {
-        match Namespaces::joined(&topology()) {
-            Ok(_namespaces) => pairs(3).for_each(|(from, to)| _ = connect(from, to)),
-            Err(error) => {
-                let error = format!("{error:#}");
-                let lacking = error.contains("`ip netns add") || error.contains("Unknown device type");
-                return assert!(lacking && error.contains("needs root"), "{error}");
-            }
-        }
-        match Namespaces::shaped(&topology()) {
-            Ok(_namespaces) => assert!(connect(0, 2) >= Duration::from_millis(151)),
-            Err(error) => assert!(error.to_string().contains("a kernel with netem"), "{error:#}"),
-        }
-        assert!(!Path::new("/run/netns").join(name(0)).exists());
+    fn router_end(&self, site: usize, toward: usize) -> End<'_> {
+        let (device, reaches) = (format!("to{toward}"), subnet(toward));
+        End { namespace: &self.routers[site], device, address: router_address(site), reaches }
     }
+
+    fn join(&self, [near, far]: [End; 2]) -> Result<()> {
+        let peer = format!("peer name {} netns {}", far.device, far.namespace.path().display());
+        near.namespace.run(&format!("ip link add name {} type veth {peer}", near.device))?;
+        for (End { namespace, device, address, reaches }, gateway) in
+            [(&near, far.address), (&far, near.address)]
+        {
+            // Without offload, so that netem loses single packets and not runs of them.
+            namespace
+                .run(&format!("ip link set dev {device} mtu {} gso_max_segs 1 up", self.links.table.mtu))?;
+            namespace
+                .run(&format!("ip route add {reaches} via {gateway} dev {device} onlink src {address}"))?;
+        }
+        Ok(())
+    }
+
+    fn shape(&self, at_us: i64) -> Result<()> {
+        self.limit_rates(at_us)?;
+        self.site_pairs().try_for_each(|(a, b)| self.routers[a].run(&self.delay_and_loss(a, b, at_us)))
+    }
+
+    pub(super) fn limit_rates(&self, at_us: i64) -> Result<()> {
+        let table = self.links.table;
+        for (link, end) in self.hosts.keys().flat_map(|node| self.access_link(*node)) {
+            let queue = self.links.mbit_s(link, at_us).map_or("pfifo limit 1000".into(), |mbit_s| {
+                let bucket = (mbit_s * 1e6 / 8.0 * BUCKET_S).max(2.0 * f64::from(table.mtu));
+                format!("tbf rate {mbit_s}mbit burst {bucket:.0} latency {}ms", table.queue_ms)
+            });
+            end.namespace.run(&format!("tc qdisc replace dev {} root {queue}", end.device))?;
+        }
+        Ok(())
+    }
+
+    /// The command for the router of site `from`.
+    pub(super) fn delay_and_loss(&self, from: usize, to: usize, at_us: i64) -> String {
+        let delay_us = (self.topology.delay_ms(from, to) * 1e3).round();
+        let percent = 100.0 * self.links.loss([from, to], at_us);
+        format!(
+            "tc qdisc replace dev to{to} root netem delay {delay_us}us loss {percent:.6}% limit {QUEUE_PACKETS}"
+        )
+    }
+
+    /// Each two sites, both ways round.
+    fn site_pairs(&self) -> impl Iterator<Item = (usize, usize)> + use<> {
+        let sites = self.routers.len();
+        (0..sites).flat_map(move |a| (0..sites).map(move |b| (a, b))).filter(|(a, b)| a != b)
+    }
+}
+
+/// No [`Node`] has it.
+fn router_address(site: usize) -> Ipv4Addr {
+    Ipv4Addr::new(10, site as u8, 0, 2)
+}
+
+fn subnet(site: usize) -> String {
+    format!("10.{site}.0.0/16")
 }

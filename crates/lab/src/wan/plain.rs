@@ -1,5 +1,5 @@
-//! Plain TCP streams to and from a server's machine, with the kernel's own settings: what the path carries
-//! when Keel is not in the way. The builtin delay does not touch them.
+//! Plain TCP streams to and from a server's machine, with BBR and the kernel's own buffers: what the path
+//! carries when Keel is not in the way. `--wan builtin` does not touch them.
 
 use std::io::{self, Read, Write};
 use std::net::{Shutdown, TcpListener, TcpStream};
@@ -7,11 +7,13 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
+use socket2::{Domain, SockRef, Socket, Type};
 
-use super::at_site;
+use super::{at_node, at_site};
 use crate::plan::{Plan, Seat};
 
 const BLOCK_BYTES: usize = 1 << 20;
+const BBR: &[u8] = b"bbr";
 
 /// A dialer's first byte.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -25,7 +27,7 @@ pub async fn listen(plan: &'static Plan) -> Result<()> {
     for seat in plan.local_servers() {
         let address = plan.beside(seat).listen_address(&plan.setup);
         let bind = async move || TcpListener::bind(&address).context(format!("cannot listen on {address}"));
-        let listener = at_site(plan, seat.site, bind).await?;
+        let listener = at_node(plan, seat.node(&plan.setup), bind).await?;
         thread::spawn(move || accept(&listener));
     }
     Ok(())
@@ -44,9 +46,21 @@ pub async fn rate(
     at_site(plan, site, measure).await
 }
 
+/// What this machine's streams use, in a word.
+pub fn congestion_control() -> &'static str {
+    let probe = Socket::new(Domain::IPV4, Type::STREAM, None);
+    if probe.and_then(|socket| socket.set_tcp_congestion(BBR)).is_ok() { "BBR" } else { "non-BBR" }
+}
+
+/// A kernel that refuses BBR keeps its default, and [`congestion_control`] says so.
+fn prefer_bbr(stream: &TcpStream) {
+    SockRef::from(stream).set_tcp_congestion(BBR).ok();
+}
+
 fn accept(listener: &TcpListener) {
     for mut stream in listener.incoming().flatten() {
         thread::spawn(move || {
+            prefer_bbr(&stream);
             let mut flow = [0];
             stream.read_exact(&mut flow)?;
             if flow == [Flow::Up as u8] { drain(&stream, || true) } else { fill(&stream, || true) }
@@ -59,6 +73,7 @@ fn measure(address: &str, streams: usize, flow: Flow, lasting: Duration) -> io::
     let goes_on = || began.elapsed() < lasting;
     let one = || {
         let mut stream = TcpStream::connect(address)?;
+        prefer_bbr(&stream);
         stream.write_all(&[flow as u8])?;
         if flow == Flow::Down {
             return drain(&stream, goes_on);

@@ -2,7 +2,7 @@
 
 mod bench;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::io::{BufRead, BufReader};
 use std::net::TcpListener;
@@ -86,6 +86,44 @@ fn a_closed_stream_has_no_more_open_than_it_may() {
     let spans: Vec<_> = history.iter().filter(|line| line["stream"] == 0).map(span).collect();
     let open_at = |time| spans.iter().filter(|span| span.contains(&time)).count();
     assert_eq!(spans.iter().map(|span| open_at(span.start)).max(), Some(3));
+}
+
+#[test]
+fn builtin_links_carry_no_more_than_their_rate() {
+    // The leader sends each of these saves to at least two members, which takes it 240 ms.
+    let bench = Bench::new(
+        "files = 0\nnetwork.primary_mbit_s = 4
+        traffic = [{ op = 'create', per_s = 2, size = { median = 60000 } }]",
+    );
+    succeed(&mut bench.run("run"));
+    let wait = &bench.report("run")["small_save_wait"]["all"];
+    assert!(wait["p50"].as_f64().unwrap() >= 240.0, "{wait}");
+}
+
+#[test]
+fn builtin_links_refuse_to_lose_packets_and_name_those_that_can() {
+    let complaint = Bench::new("network.loss_percent = 0.1").run("run").output().unwrap().stderr;
+    assert!(String::from_utf8_lossy(&complaint).contains("use --wan packets"));
+}
+
+#[test]
+fn a_run_over_real_packets_keeps_its_promises_and_says_what_each_link_lost() {
+    let bench = Bench::new(&format!(
+        "{SAVES_AND_READS}\nnetwork.primary_mbit_s = 100
+        fault = [{{ at_s = 1, until_s = 2.5, do = 'degrade', target = {{ site = 'b' }}, loss_percent = 5 }}]"
+    ));
+    let output = bench.run("run").args(["--wan", "packets", "--", "true"]).output().unwrap();
+    let said = String::from_utf8_lossy(&output.stderr);
+    if said.contains("`ip netns add") {
+        return assert!(said.contains("--wan packets needs root"), "{said}");
+    }
+    // On a crowded machine the shaper runs late, and must then say so. The promises hold either way.
+    assert!(output.status.success() || said.contains("void: the shaper fell behind"), "{said}");
+    assert_eq!(bench.report("run")["promises_kept"], true);
+    let info = bench.info("run");
+    assert!(info.remarks.iter().any(|remark| remark.starts_with("the command ended")));
+    let links = BTreeMap::from_iter(info.shaping.unwrap().links);
+    assert!(links["from b"].lost > 0 && links["from a-p0"].packets > 0, "{links:?}");
 }
 
 #[test]

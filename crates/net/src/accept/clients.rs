@@ -48,7 +48,10 @@ impl Clients {
 
     pub fn send(&self, to: Link, frame: Frame) -> bool {
         self.connected.read().get(&to.number).is_some_and(|client| {
-            let due = client.path.as_ref().map_or_else(|| Some(Instant::now()), Path::arrival);
+            let due = client
+                .path
+                .as_ref()
+                .map_or_else(|| Some(Instant::now()), |path| path.arrival_of_reply(frame.size()));
             due.is_some_and(|due| client.outbox.push(frame, due))
         })
     }

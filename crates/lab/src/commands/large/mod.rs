@@ -8,14 +8,15 @@ mod trial;
 
 use std::path::PathBuf;
 
-use anyhow::{Context, Result, ensure};
+use anstream::println;
+use anyhow::{Context, Result, anyhow};
 
 use super::{ClusterArgs, MachineArgs, until_signal};
 use crate::cluster::Cluster;
 use crate::folder::RunFolder;
 use crate::load::{preload, roll_call};
-use crate::plan::{Plan, Wan};
-use crate::wan::plain;
+use crate::plan::{Node, Plan};
+use crate::wan::{self, plain};
 use trial::Trial;
 
 #[derive(Debug, clap::Args)]
@@ -41,19 +42,21 @@ pub struct Args {
 pub fn command(args: &Args) -> Result<()> {
     let mut setup = args.cluster.demo_setup(&args.site)?;
     let abroad = setup.topology.site(&args.abroad).context("--abroad is no site of the topology")?;
-    ensure!(
-        setup.wan != Wan::Netem,
-        "--wan netem is not supported here; shape the links, and use --wan none"
-    );
     args.machines.spread(&mut setup)?;
     let plan = Plan::of(setup)?;
     let folder = RunFolder::create(&args.out, &plan.setup)?;
     let outcome = until_signal(async {
         let mut cluster = Cluster::of(plan, &folder)?;
+        // This thread's client posts and reads the notes.
+        wan::enter_node(Node::site(plan.setup.hosts[plan.setup.me].site))?;
         cluster.found()?;
         cluster.start().await?;
         tokio::try_join!(plain::listen(plan), preload::run(plan, &folder), roll_call::create(plan))?;
         Trial::new(plan, &folder, abroad, args.megabytes).run(&cluster).await?;
+        if let Some(shaping) = cluster.wide_area().shaping_so_far(plan)? {
+            println!("shaper: {shaping}");
+            shaping.fell_behind().map_or(Ok(()), |how| Err(anyhow!("the run is void: {how}")))?;
+        }
         cluster.stop().await
     });
     folder.remove_servers().and(outcome)

@@ -127,7 +127,10 @@ impl<'a> Trial<'a> {
         self.print(
             "save",
             &copied,
-            &[(format!("eight streams to {}", farthest.name), path), ("disk".into(), disk)],
+            &[
+                (format!("eight {} streams to {}", plain::congestion_control(), farthest.name), path),
+                ("disk".into(), disk),
+            ],
         );
         Ok(())
     }
@@ -139,7 +142,7 @@ impl<'a> Trial<'a> {
         let path = plain::rate(plan, (site, source), (8, Flow::Down), PLAIN_TIME).await?;
         self.log_in(site)?;
         let copied = copy::check(self.keel(site, &["cat", ADDRESS])?, self.megabytes).await?;
-        let streams = format!("eight streams from {}", source.name);
+        let streams = format!("eight {} streams from {}", plain::congestion_control(), source.name);
         self.print("cold read", &copied, &[(streams, path), ("disk".into(), disk)]);
 
         let placement = plan.directory.placement(SiteId(site as u16));
@@ -176,7 +179,7 @@ impl<'a> Trial<'a> {
 
     fn keel(&self, site: usize, words: &[&str]) -> Result<Command> {
         let words: Vec<_> = ["keel"].iter().chain(words).map(ToString::to_string).collect();
-        as_user(self.plan, &self.folder.profile(), site, &words)
+        as_user(&self.folder.profile(), site, &words)
     }
 
     fn members_nearest(&self, site: usize) -> Vec<&'static Seat> {

@@ -1,0 +1,141 @@
+//! One site's thread: it moves packets between the TUN devices of the site's hosts and the site's [`Site`].
+
+use std::collections::BTreeMap;
+use std::io::{ErrorKind, IoSlice};
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::mpsc::{Receiver, Sender};
+use std::sync::{Arc, OnceLock};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result};
+use bytes::Bytes;
+use parking_lot::Mutex;
+use rustix::event::{PollFd, PollFlags, poll};
+use rustix::io::Errno;
+use tun_rs::SyncDevice;
+
+use super::burst::{Burst, READ_BYTES};
+use super::lateness::Lateness;
+use super::site::{Output, Site, Transit};
+use crate::clock::Clock;
+use crate::plan::{BEFORE_THE_RUN, Node};
+
+/// Other sites hand packets over without waking the thread, since those packets are not due for a whole
+/// one-way delay. The thread looks for them at least this often.
+const LONGEST_SLEEP: Duration = Duration::from_millis(1);
+
+/// A busy thread starts a round at most this often, so that a wake-up serves many packets.
+const SHORTEST_ROUND: Duration = Duration::from_micros(100);
+
+/// Of one device, so that no host's flood keeps other packets waiting.
+const READS_PER_ROUND: usize = 256;
+
+/// What all the threads of a shaper have in common.
+pub struct Shared {
+    pub started: Instant,
+    /// No fault holds until it is set.
+    pub clock: OnceLock<Clock>,
+    pub is_stopping: AtomicBool,
+    /// By site.
+    pub inboxes: Vec<Sender<(Duration, Transit)>>,
+}
+
+/// What the lab reads of a thread, which holds the lock for each round.
+pub struct State {
+    pub site: Site,
+    pub lateness: Lateness,
+    pub failure: Option<anyhow::Error>,
+}
+
+pub struct Worker {
+    pub shared: Arc<Shared>,
+    pub inbox: Receiver<(Duration, Transit)>,
+    pub devices: BTreeMap<Node, Device>,
+}
+
+pub struct Device {
+    pub tun: SyncDevice,
+    /// When the device was last known to have no packet waiting.
+    pub empty_at: Duration,
+}
+
+impl Worker {
+    pub fn run(mut self, state: &Mutex<State>) {
+        // The shaper stands for wires, which never wait for a core. If this is refused, its lateness shows that.
+        rustix::process::setpriority_process(Some(rustix::thread::gettid()), -20).ok();
+        if let Err(failure) = self.run_until_stopped(state) {
+            state.lock().failure = Some(failure);
+        }
+    }
+
+    fn run_until_stopped(&mut self, state: &Mutex<State>) -> Result<()> {
+        let (mut buffer, mut head) = (vec![0; READ_BYTES], Vec::new());
+        let mut deadline = Duration::ZERO;
+        while !self.shared.is_stopping.load(Ordering::Relaxed) {
+            self.wait_for_packets(deadline)?;
+            let began = self.now();
+            let mut state = state.lock();
+            self.read(&mut state.site, &mut buffer)?;
+            self.inbox.try_iter().for_each(|(at, transit)| state.site.accept(at, transit));
+            self.forward(&mut state, &mut head)?;
+            deadline = state.site.deadline().unwrap_or(Duration::MAX).min(began + LONGEST_SLEEP);
+            drop(state);
+            thread::sleep((began + SHORTEST_ROUND).saturating_sub(self.now()));
+        }
+        Ok(())
+    }
+
+    fn wait_for_packets(&self, deadline: Duration) -> Result<()> {
+        let mut devices: Vec<_> =
+            self.devices.values().map(|device| PollFd::new(&device.tun, PollFlags::IN)).collect();
+        match poll(&mut devices, Some(&deadline.saturating_sub(self.now()).try_into()?)) {
+            Ok(_) | Err(Errno::INTR) => Ok(()),
+            Err(error) => Err(error).context("cannot wait for packets"),
+        }
+    }
+
+    fn read(&mut self, site: &mut Site, buffer: &mut [u8]) -> Result<()> {
+        for (node, device) in &mut self.devices {
+            for _ in 0..READS_PER_ROUND {
+                let read = device.tun.recv(buffer);
+                let now = self.shared.started.elapsed();
+                if read.as_ref().is_err_and(|error| error.kind() == ErrorKind::WouldBlock) {
+                    device.empty_at = now;
+                    break;
+                }
+                let bytes = Bytes::copy_from_slice(&buffer[..read.context("cannot read a packet")?]);
+                // A packet ends the thread's sleep, so only the time beyond a whole sleep is put down as waiting.
+                let unread = (now - device.empty_at).saturating_sub(LONGEST_SLEEP);
+                if let Some(burst) = Burst::parse(bytes) {
+                    site.accept(now, Transit::new(*node, burst, unread));
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn forward(&self, state: &mut State, head: &mut Vec<u8>) -> Result<()> {
+        let (now, run_us) = (self.now(), self.shared.clock.get().map_or(BEFORE_THE_RUN, Clock::now));
+        while let Some(output) = state.site.next(now, run_us) {
+            match output {
+                // This fails only if that site's thread has ended, which reports its own failure.
+                Output::HandOver(at, transit) => {
+                    drop(self.shared.inboxes[transit.to.site].send((at, transit)))
+                }
+                Output::Deliver(due, Transit { burst, to, unread, .. }) => {
+                    let Some(device) = self.devices.get(&to) else { continue };
+                    state.lateness.count(unread + (self.now() - due), burst.packets().len());
+                    let rest = burst.encode(head);
+                    let written = device.tun.send_vectored(&[IoSlice::new(head), IoSlice::new(rest)]);
+                    written.context("cannot deliver a packet")?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn now(&self) -> Duration {
+        self.shared.started.elapsed()
+    }
+}
