@@ -112,7 +112,7 @@ impl Cluster {
     /// The ring's last server changes its key.
     pub fn handover(&self) -> Succession {
         let (_, Executed { head, successors, .. }) = self.ring.execute(&self.steps[self.steps.len() - 1..]);
-        Succession::Handover { certificate: self.ring.certify(head), successors }
+        Succession::Handover { certificate: self.ring.certify(head), successors, split: None }
     }
 
     /// The administrator restarts the ring from its tip.

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::limits::RING_MEMBERS;
+use crate::limits::{PATH_BYTES, RING_MEMBERS};
 use crate::{
     Claim, ClusterId, Epoch, Hash, Invalid, ProjectId, PublicKey, RingId, SecretKey, ServerId, SiteId,
     Statement, View,
@@ -147,12 +147,13 @@ impl Committee {
     }
 
     /// Both halves of a split, in the next epoch: this ring below `at`, and its offshoot from there on.
-    /// `None` if either would have no keys.
+    /// `None` if either would have no keys, or if `at` is too long for a path.
     pub fn halves(&self, at: &Key, first_view: View) -> Option<[Self; 2]> {
         let (mut lower, mut upper) = (self.successor(first_view), self.successor(first_view));
         (lower.range.end, upper.range.start) = (at.clone(), at.clone());
         upper.ring = self.ring.offshoot(&self.range);
-        (self.range.start < *at && *at < self.range.end).then_some([lower, upper])
+        (self.range.start < *at && *at < self.range.end && at.path.len() <= PATH_BYTES)
+            .then_some([lower, upper])
     }
 
     pub fn statement(&self, claim: Claim) -> Statement {

@@ -42,5 +42,8 @@ pub const CLOCK_TOLERANCE: Duration = Duration::from_secs(3);
 /// How many epochs ahead a member of the catalog names its keys.
 pub const KEYS_AHEAD: usize = 8;
 
+/// The signatures on one order of the administrators.
+pub const ORDER_SIGNATURES: usize = 64;
+
 /// f = 3. Eight sites allow f = 2.
 pub const RING_MEMBERS: usize = 10;

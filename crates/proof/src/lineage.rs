@@ -14,7 +14,12 @@ use crate::{Certificate, Command, Committee, Epoch, Head, Height, Invalid, Manda
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Succession {
     /// The old members certified a last head that names their successors.
-    Handover { certificate: Certificate, successors: Vec<Committee> },
+    Handover {
+        certificate: Certificate,
+        successors: Vec<Committee>,
+        /// For a split, the administrators' order.
+        split: Option<Box<Mandate>>,
+    },
     /// The ring had no quorum, and the administrators named its last head and next members.
     Recovery(Box<Mandate>),
 }
@@ -124,6 +129,12 @@ impl Lineage {
         self.since(epoch).iter().any(|next| next.last_head().height < height)
     }
 
+    /// Whether the two have different committees in the last epoch that both know.
+    pub fn conflicts_with(&self, other: &Self) -> bool {
+        let epoch = self.committee().epoch.min(other.committee().epoch);
+        self.committee_at(epoch).zip(other.committee_at(epoch)).is_some_and(|(ours, theirs)| ours != theirs)
+    }
+
     /// The rings that this one split off from, its parent first.
     pub fn ancestors(&self) -> Vec<RingId> {
         let mut rings: Vec<_> = self.committees.iter().rev().map(|committee| committee.ring).collect();
@@ -190,17 +201,12 @@ impl Verifier {
             return Ok(None);
         }
         let successors = match succession {
-            Succession::Handover { certificate, successors } => {
+            Succession::Handover { certificate, successors, split } => {
                 let certificate = self.certificate(current, certificate.clone())?;
                 if certificate.head.handover != Some(Head::digest_of_successors(successors)) {
                     return Err(Invalid::Malformed("a handover names other successors"));
                 }
-                if let Some(upper) = succession.offshoot() {
-                    let halves = current.halves(&upper.range.start, upper.first_view);
-                    if halves.is_none_or(|halves| halves != **successors) {
-                        return Err(Invalid::Malformed("a split's halves do not make up its ring"));
-                    }
-                }
+                self.check_ranges(current, successors, split.as_deref())?;
                 successors.as_slice()
             }
             Succession::Recovery(mandate) => {
@@ -222,5 +228,33 @@ impl Verifier {
         let next = next.ok_or(Invalid::Malformed("a handover does not continue its ring"))?;
         next.check_shape()?;
         Ok(Some(Verified(next.clone())))
+    }
+
+    /// ⚠ Whoever has 2f+1 keys of a ring can certify any handover. So that they can harm no other ring, the successors
+    /// must have exactly this ring's range between them, and only the administrators may make a new ring.
+    fn check_ranges(
+        &self,
+        current: &Committee,
+        successors: &[Committee],
+        split: Option<&Mandate>,
+    ) -> Result<(), Invalid> {
+        let flaw = match (successors, split) {
+            ([next], None) if (next.cluster, &next.range) == (current.cluster, &current.range) => {
+                return Ok(());
+            }
+            ([_, upper], Some(mandate)) => {
+                let command = self.mandate(current.cluster, current.appointment, mandate)?.into_inner();
+                let halves = current.halves(&upper.range.start, upper.first_view);
+                if !matches!(command, Command::Split(split) if split.is_for(current)) {
+                    "the administrators did not order this split"
+                } else if halves.is_none_or(|halves| halves != successors) {
+                    "a split's halves do not make up its ring"
+                } else {
+                    return Ok(());
+                }
+            }
+            _ => "a handover must keep its ring's range, unless the administrators order a split",
+        };
+        Err(Invalid::Malformed(flaw))
     }
 }

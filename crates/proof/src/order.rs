@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::catalog::Record;
+use crate::limits::ORDER_SIGNATURES;
 use crate::{ClusterId, Hash, Invalid, PublicKey, SecretKey, Signature, Verified, Verifier, VersionNumber};
 use crate::{Committee, Epoch, Head, Key, KeyRange, Member, RingId, ServerId, SiteId, Time};
 
@@ -93,7 +94,11 @@ impl From<Member> for Sitter {
 
 impl Split {
     pub fn applies_to(&self, committee: &Committee, time: Time) -> bool {
-        (self.ring, &self.range) == (committee.ring, &committee.range) && time <= self.expires
+        self.is_for(committee) && time <= self.expires
+    }
+
+    pub fn is_for(&self, committee: &Committee) -> bool {
+        (self.ring, &self.range) == (committee.ring, &committee.range)
     }
 }
 
@@ -127,6 +132,10 @@ impl Verifier {
     ) -> Result<Verified<&'a Command>, Invalid> {
         if order.cluster != cluster {
             return Err(Invalid::Cluster);
+        }
+        // Whoever passes an order on could otherwise pad it, and orders are kept for good in rings' lineages.
+        if order.signatures.len() > ORDER_SIGNATURES {
+            return Err(Invalid::Malformed("an order has too many signatures"));
         }
         let digest = order.digest();
         let mut signers = BTreeSet::new();

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use keel_machine::{Action, Context, Event, Input, Instant, Machine, Notice, Now, Peer, Recovered, Write};
-use keel_proof::{Attestation, Claim, Hash, Invalid, OfferedKey, Receipt, RingId, Seal, VotingKeys};
+use keel_proof::{Attestation, Claim, Epoch, Hash, Invalid, OfferedKey, Receipt, RingId, Seal, VotingKeys};
 use keel_wire::Message;
 use keel_wire::admin::{Doubt, Instruction, Report};
 use keel_wire::reply::{Declined, Reply};
@@ -15,7 +15,7 @@ use crate::keyring::{Keyring, Seeds};
 use crate::pulse;
 use crate::record::Log;
 use crate::sealer::{Audience, Pledge, Sealer};
-use crate::seat::Seat;
+use crate::seat::{Opens, Seat, check_order};
 use crate::seats::Seats;
 use crate::step::{Shared, Step};
 
@@ -279,8 +279,15 @@ impl Machine for Primary {
 }
 
 fn obey(step: &mut Step, seats: &mut Seats, instruction: Instruction, doubts: &[Doubt]) -> Reply {
-    seats.open_offshoot(step, instruction.ring, &instruction.successions);
-    let Some(seat) = seats.open(step, instruction.ring) else { return NOT_HERE };
+    match check_order(step, &instruction) {
+        Err(why) => return Reply::Declined(Declined::Invalid(Epoch(0), why.to_string())),
+        Ok(Opens::Nothing) => {}
+        Ok(Opens::Seat) => {
+            seats.open_offshoot(step, instruction.ring, &instruction.successions);
+            seats.open(step, instruction.ring);
+        }
+    }
+    let Some(seat) = seats.get_mut(instruction.ring) else { return NOT_HERE };
     match seat.obey(step, instruction) {
         Ok(()) => report(step, [&*seat], doubts),
         Err(why) => Reply::Declined(Declined::Invalid(seat.progress(step).epoch, why.to_string())),

@@ -11,7 +11,7 @@ use keel_proof::limits::{BATCH_BYTES, BATCH_ENTRIES, ENTRY_BYTES, INLINE_BYTES, 
 use keel_proof::map::MissingNode;
 use keel_proof::state::{Changes, State};
 use keel_proof::{Batch, Block, Committee, Entry, Head, Invalid, Op, Outcome, ProjectId, Refusal, Request};
-use keel_proof::{Ledger, RequestId, RequestKey, Right, Time, View};
+use keel_proof::{Ledger, Mandate, RequestId, RequestKey, Right, Time, View};
 
 use crate::admit::encoded_size;
 use crate::{ENTRY_WEIGHT, Error, Executed, Rules, weight};
@@ -28,6 +28,7 @@ pub(crate) struct Execution {
     pub(crate) time: Time,
     pub(crate) state: Changes,
     pub(crate) successors: Vec<Committee>,
+    pub(crate) split: Option<Box<Mandate>>,
     /// Those that this batch has changed.
     pub(crate) ledgers: BTreeMap<ProjectId, Ledger>,
     /// The projects whose place in the queue of sweeps this batch has changed.
@@ -105,6 +106,7 @@ impl Execution {
             time,
             state,
             successors: Vec::new(),
+            split: None,
             ledgers: BTreeMap::new(),
             requeued: BTreeSet::new(),
             released: 0,
@@ -238,6 +240,6 @@ impl Execution {
             root: state.root(),
             handover: (!self.successors.is_empty()).then(|| Head::digest_of_successors(&self.successors)),
         };
-        Ok(Executed { head, state, outcomes: self.outcomes, successors: self.successors })
+        Ok(Executed { head, state, outcomes: self.outcomes, successors: self.successors, split: self.split })
     }
 }

@@ -29,7 +29,7 @@ use std::sync::Arc;
 use keel_proof::map::{MissingNode, NodeSource};
 use keel_proof::state::State;
 use keel_proof::{Batch, Block, Committee, Directory, Entry, Epoch, Hash, Head, Height, Invalid, KeyRange};
-use keel_proof::{Outcome, RequestKey, RingId, Time, Verifier, View};
+use keel_proof::{Certificate, Mandate, Outcome, RequestKey, RingId, Succession, Time, Verifier, View};
 
 pub use draft::Draft;
 use execution::Execution;
@@ -44,6 +44,24 @@ pub struct Executed {
     pub outcomes: Vec<(RequestKey, Outcome)>,
     /// Empty unless the head is a handover.
     pub successors: Vec<Committee>,
+    /// The administrators' order, if the handover is a split.
+    pub split: Option<Box<Mandate>>,
+}
+
+impl Executed {
+    /// A head and its state, for which no batch was executed here.
+    pub fn at(head: Head, state: State) -> Self {
+        Self { head, state, outcomes: Vec::new(), successors: Vec::new(), split: None }
+    }
+
+    /// The succession that this head's certificate makes, if the head is a handover.
+    pub fn handover(&self, certificate: &Certificate) -> Option<Succession> {
+        (!self.successors.is_empty()).then(|| Succession::Handover {
+            certificate: certificate.clone(),
+            successors: self.successors.clone(),
+            split: self.split.clone(),
+        })
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -85,7 +103,7 @@ impl Rules {
             root: state.root(),
             handover: None,
         };
-        Executed { head, state, outcomes: Vec::new(), successors: Vec::new() }
+        Executed::at(head, state)
     }
 
     /// Begins the block after `parent`, stamped `time` or the parent's time if that is later.

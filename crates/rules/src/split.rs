@@ -3,7 +3,7 @@
 //! The split is a handover with two successors, which begin with the same state. So both halves carry on
 //! the ring's height, outcomes and rights.
 
-use keel_proof::limits::{HIDDEN, PATH_BYTES};
+use keel_proof::limits::HIDDEN;
 use keel_proof::map::MissingNode;
 use keel_proof::{Command, Key, KeyRange, Mandate, Refusal, Request, RingId};
 
@@ -28,10 +28,10 @@ impl Execution {
             Some(at) => at.clone(),
             None => self.state.middle(&current.range)?.ok_or(Refusal::Outdated)?,
         };
-        require(at.path.len() <= PATH_BYTES, Refusal::Invalid)?;
         // Tools count on one order among a project's hidden files.
         let at = if at.path.starts_with(HIDDEN) { Key::new(at.project, HIDDEN) } else { at };
         self.successors.extend(current.halves(&at, self.view).ok_or(Refusal::Invalid)?);
+        self.split = Some(Box::new(mandate.clone()));
         if !at.path.is_empty() {
             self.halve_room(at.project)?;
         }

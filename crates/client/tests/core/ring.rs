@@ -116,9 +116,7 @@ impl Ring {
         let (head, votes) = (self.last.head.clone(), votes.into_iter().collect());
         let certificate =
             Certificate(Arc::new(Quorum { phase: Phase::Commit, view: self.view, head, votes }));
-        if !self.last.successors.is_empty() {
-            let successors = self.last.successors.clone();
-            let handover = Succession::Handover { certificate: certificate.clone(), successors };
+        if let Some(handover) = self.last.handover(&certificate) {
             self.lineage.extend(&Verifier::default(), &[handover]).unwrap();
         }
         let successions = self.lineage.since(Epoch(0)).to_vec();

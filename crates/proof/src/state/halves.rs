@@ -14,6 +14,8 @@ use crate::{Key, KeyRange, ProjectId, Version, encode};
 const WEIGHED_PROJECTS: usize = 4096;
 /// Where a project's files are sampled, to guess how many there are.
 const SAMPLES: [u16; 4] = [0x2000, 0x6000, 0xa000, 0xe000];
+/// How far a boundary may be from the middle: a sixteenth of the project's files.
+const LEEWAY: u16 = 0x1000;
 
 /// The entries of one section that lie outside a range, or the first of them.
 struct Surplus {
@@ -114,13 +116,31 @@ impl Changes {
             } else if left <= total / 8 && Key::new(project, "") > range.start {
                 return Ok(Some(Key::new(project, "")));
             } else {
-                let mut reader = self.before().0.reader();
-                let mut cursor = reader.section(&section(project, Part::Files))?;
-                let (_, file) = cursor.sample(&mut reader, ((left << 16) / files) as u16)?;
-                return file.map(|file| Ok(Key::new(project, file.text()?))).transpose();
+                return self.boundary_near(project, ((left << 16) / files) as u16).map(Some);
             }
         }
         Ok(None)
+    }
+
+    /// A key with about this share of the project's files below it, out of 65,536.
+    ///
+    /// ⚠ Every head names its ring's range, so anyone can learn a boundary. This is the shortest prefix that tells apart
+    /// two files on either side, so it gives away only one character more than all the files between them share.
+    fn boundary_near(&self, project: ProjectId, share: u16) -> Result<Key, MissingNode> {
+        let mut reader = self.before().0.reader();
+        let mut files = reader.section(&section(project, Part::Files))?;
+        let mut path_at = |share| -> Result<String, MissingNode> {
+            files.sample(&mut reader, share)?.1.map_or(Ok(String::new()), |file| Ok(file.text()?.into()))
+        };
+        // Among few files, the two nearby samples may be the same file.
+        for [below, above] in [[share.saturating_sub(LEEWAY), share.saturating_add(LEEWAY)], [0, u16::MAX]] {
+            let (below, above) = (path_at(below)?, path_at(above)?);
+            let mut prefixes = above.char_indices().map(|(at, char)| &above[..at + char.len_utf8()]);
+            if let Some(prefix) = prefixes.find(|prefix| **prefix > *below) {
+                return Ok(Key::new(project, prefix));
+            }
+        }
+        Ok(Key::new(project, ""))
     }
 
     /// In proportion to their files, roughly.

@@ -14,7 +14,7 @@ fn epoch(number: u32) -> Committee {
 fn handover(from: &Committee, to: Committee) -> Succession {
     let successors = vec![to];
     let head = Head { handover: Some(Head::digest_of_successors(&successors)), ..head(from) };
-    Succession::Handover { certificate: certificate(from, head), successors }
+    Succession::Handover { certificate: certificate(from, head), successors, split: None }
 }
 
 /// The epoch reached from the founders, and what stopped it.
@@ -46,8 +46,11 @@ fn only_the_certified_successors_follow() {
     let usurpers = vec![Committee { epoch: Epoch(1), ..committee(2) }];
     let true_handover = handover(&epoch(0), epoch(1)).last_head().clone();
     for head in [true_handover, head(&epoch(0))] {
-        let forged =
-            Succession::Handover { certificate: certificate(&epoch(0), head), successors: usurpers.clone() };
+        let forged = Succession::Handover {
+            certificate: certificate(&epoch(0), head),
+            successors: usurpers.clone(),
+            split: None,
+        };
         assert!(matches!(follow(&[forged]), (0, Err(Invalid::Malformed(_)))));
     }
 }

@@ -389,6 +389,10 @@ impl Seat {
     }
 
     pub(super) fn jump_to(&mut self, step: &mut Step, snapshot: &Snapshot) {
+        // More than f liars can fork a ring's epochs. That must not stop this server's other rings.
+        if self.lineage.conflicts_with(&snapshot.lineage) {
+            return step.rare(self.ring(), "saw a state from a fork of its epochs");
+        }
         // The candidates were built on the old state. They may be prepared, so they are executed again.
         let candidates = self.chain.take_candidates();
         self.catch_up.damaged = false;

@@ -62,9 +62,7 @@ impl Seat {
             step.log(self.ring(), SeatRecord::Quorum(Arc::clone(&certificate.0)));
         }
         self.moved_on(step);
-        let successors = self.chain.last().successors.clone();
-        if !successors.is_empty() {
-            let handover = Succession::Handover { certificate: certificate.clone().into_inner(), successors };
+        if let Some(handover) = self.chain.last().handover(certificate) {
             self.follow(step, &[handover]).expect("we executed this handover, and verified its certificate");
         }
         for held in &finals {

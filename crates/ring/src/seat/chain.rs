@@ -148,10 +148,7 @@ impl Chain {
     /// Takes a state from a checkpoint or a copy as final.
     pub fn jump_to(&mut self, snapshot: &Snapshot) {
         let (head, state) = (snapshot.certificate.head.clone(), snapshot.state.clone());
-        self.move_to(
-            Executed { head, state, outcomes: Vec::new(), successors: Vec::new() },
-            &snapshot.certificate,
-        );
+        self.move_to(Executed::at(head, state), &snapshot.certificate);
     }
 
     /// Hands over the candidates' blocks, because their states can no longer be read.

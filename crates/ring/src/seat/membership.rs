@@ -6,11 +6,13 @@
 //!   left it out. Until then the ring may yet need a recovery, and this copy.
 //! - M3. It also waits until 2f+1 members have all the content from its time. Large files that were saved
 //!   just before the handover rest on the leavers' receipts, and the joiners have yet to fetch them.
+//! - M4. A member asks each silent member where the ring stands. The ring may have replaced it while it was cut off,
+//!   and nobody sends pulses to a former member.
 
 use std::time::Duration;
 
 use keel_machine::{Action, Event, Instant, Part, Ticket, Write};
-use keel_proof::{Epoch, Head, Mandate, Op, Outcome, RingId};
+use keel_proof::{Epoch, Head, Mandate, Op, Outcome, RingId, ServerId};
 use keel_wire::admin::Stocktaking;
 use keel_wire::ring::ToMember;
 
@@ -84,10 +86,14 @@ impl Seat {
         let applies = |mandate: &Mandate| mandate.seating().is_some_and(|it| it.applies_to(committee, time));
         self.membership.joining.take_if(|mandate| !applies(mandate));
         self.membership.left &= !self.wants_a_seat();
-        if !self.is_member() && !self.membership.left && self.membership.next_visit <= step.instant() {
+        if !self.membership.left && self.membership.next_visit <= step.instant() {
             self.membership.next_visit = step.instant() + VISIT_SPACING;
-            // Asking is also what makes the members send a guest their pulses.
-            self.broadcast(step, ToMember::Inquire { nonce: Default::default() });
+            let now = step.instant();
+            // Rule M4. Asking is also what makes the members send a guest their pulses.
+            let is_asked = |server: &ServerId| !self.is_member() || !self.peers.is_alive(now, *server);
+            for server in self.others().filter(is_asked) {
+                self.send(step, server, ToMember::Inquire { nonce: Default::default() });
+            }
         }
     }
 

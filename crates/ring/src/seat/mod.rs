@@ -46,6 +46,7 @@ use self::catch_up::CatchUp;
 use self::chain::Chain;
 use self::crowd::Crowd;
 use self::membership::Membership;
+pub(crate) use self::obey::{Opens, check_order};
 use self::orphans::Orphans;
 use self::peers::Peers;
 use self::pool::Pool;

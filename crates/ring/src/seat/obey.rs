@@ -9,18 +9,44 @@
 
 use std::sync::Arc;
 
-use keel_proof::{Command, Epoch, Invalid, Op, Quorum, Succession, Verified};
+use keel_machine::Context;
+use keel_proof::{Command, Epoch, Invalid, Op, Quorum, Split, Succession, Verified};
 use keel_wire::admin::{Activity, Instruction, SeatReport};
 
 use super::Seat;
 use crate::step::Step;
 
+/// Whether an order may open a seat in a ring where this server has none.
+pub(crate) enum Opens {
+    Seat,
+    Nothing,
+}
+
+/// Checks an order before any seat is opened for it. Anyone can repeat an old order, so only one that makes this
+/// server a member may open a seat.
+pub(crate) fn check_order(step: &Step, instruction: &Instruction) -> Result<Opens, Invalid> {
+    let Context { me, verifier, directory, .. } = step.context;
+    let command = verifier.mandate(directory.cluster, directory.appointment(), &instruction.mandate)?;
+    let (ring, seats_us) = match command.into_inner() {
+        Command::Seat(seating) => {
+            (seating.ring, step.now.time <= seating.expires && seating.joiners().any(|it| it.server == *me))
+        }
+        Command::Recover { next, .. } => (next.ring, next.member(*me).is_ok()),
+        Command::Fence { ring, .. } | Command::Split(Split { ring, .. }) => (*ring, false),
+        _ => return Err(Invalid::Malformed("the mandate is not for a ring")),
+    };
+    if ring != instruction.ring {
+        return Err(Invalid::Ring { expected: instruction.ring, found: ring });
+    }
+    Ok(if seats_us { Opens::Seat } else { Opens::Nothing })
+}
+
 impl Seat {
+    /// The instruction has passed [`check_order`].
     pub fn obey(&mut self, step: &mut Step, instruction: Instruction) -> Result<(), Invalid> {
         let Instruction { mandate, successions, prepared, .. } = instruction;
         let (verifier, directory) = (&step.context.verifier, &step.context.directory);
-        // Either may have heard of new administrators first.
-        verifier.mandate(directory.cluster, directory.appointment(), &mandate)?;
+        // The ring may have heard of new administrators before the directory has.
         let known = self.term.committee.appointment;
         let command = verifier.mandate(directory.cluster, known, &mandate)?.into_inner().clone();
         self.follow(step, &successions)?;
@@ -45,7 +71,9 @@ impl Seat {
     /// A fenced member needs its lock only to know what to fetch. The blocks of a higher one may have been
     /// lost with the others, and must not keep it from the head that the administrators have chosen.
     fn seek(&mut self, step: &mut Step, prepared: Arc<Quorum>) -> Result<(), Invalid> {
-        if self.term.promise.fenced && prepared.head.epoch == self.term.committee.epoch {
+        // The administrators do not sign `prepared`. A lock below what we have kept would hide our own commit votes.
+        let is_due = Some(prepared.position()) >= self.term.kept.as_ref().map(|kept| kept.position());
+        if self.term.promise.fenced && prepared.head.epoch == self.term.committee.epoch && is_due {
             let prepared = step.context.verifier.quorum(&self.term.committee, prepared)?;
             self.catch_up.give_up_above(prepared.head.height);
             self.learn(step, &prepared);

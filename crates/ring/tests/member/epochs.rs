@@ -6,7 +6,7 @@ use keel_machine::{Event, Input};
 use keel_proof::{Certificate, Head, Member, Phase, ServerId, Succession, View};
 use keel_ring::keys_in;
 use keel_wire::admin::{Activity, Stocktaking};
-use keel_wire::ring::{Progress, Standing};
+use keel_wire::ring::{Progress, Standing, ToMember};
 
 use crate::peers::{RING, SPARE, key};
 use crate::stage::{MOMENT, Stage};
@@ -49,7 +49,8 @@ fn m2_m3_a_leaver_keeps_its_data_and_key_until_the_next_epoch_has_a_head_and_all
     let [head] = stage.chain(0);
     let last = Head { handover: Some(Head::digest_of_successors(&successors)), ..head };
     let certificate = Certificate(stage.peers.quorum(&[0, 2, 3], Phase::Commit, 0, &last));
-    let successions = vec![Succession::Handover { certificate: certificate.clone(), successors }];
+    let successions =
+        vec![Succession::Handover { certificate: certificate.clone(), successors, split: None }];
     let has_first_key = |stage: &Stage| {
         let newest = stage.log.iter().map(|record| keys_in(record)).rfind(|keys| !keys.is_empty());
         newest.unwrap().iter().any(|held| held.public() == key("voting", 1).public())
@@ -94,4 +95,18 @@ fn a_fence_is_reported_once_it_is_synced_and_then_holds_for_good() {
     let [a] = stage.chain(0);
     stage.propose(0, &a);
     assert!(!stage.prepared(0, &a) && stage.attestation().is_none());
+}
+
+/// Whoever has seen a fence can repeat it, with any prepared head beside it.
+#[test]
+fn a_repeated_fence_cannot_lower_a_lock_below_the_head_that_the_member_has_kept() {
+    let mut stage = Stage::new(3);
+    let [a1, a2] = stage.chain(0);
+    stage.propose(0, &a1);
+    stage.propose(0, &a2);
+    stage.votes(&[0, 1], Phase::Prepare, 0, &a2);
+    stage.send_order(stage.peers.fence(), stage.lock(0, &a1));
+    stage.hear(0, ToMember::Inquire { nonce: Default::default() });
+    let Some(ToMember::Standing(standing)) = stage.said().next_back() else { panic!("it answers") };
+    assert_eq!(standing.lock.as_ref().unwrap().head, a2);
 }

@@ -83,7 +83,7 @@ fn a_liar_is_convicted_again_in_a_later_epoch_and_only_once_in_each() {
     let successors = vec![next.clone()];
     let last = Head { handover: Some(Head::digest_of_successors(&successors)), ..heads[0].clone() };
     let certificate = Certificate(stage.peers.quorum(&[0, 1, 2], Commit, 0, &last));
-    let successions = vec![Succession::Handover { certificate, successors }];
+    let successions = vec![Succession::Handover { certificate, successors, split: None }];
     stage.answer(&[0], Standing { successions, ..stage.standing() });
     stage.peers.rules.committee = next.into();
     vote_for_each(&mut stage, Epoch(1));

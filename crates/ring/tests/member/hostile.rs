@@ -2,12 +2,15 @@
 
 use std::sync::Arc;
 
-use keel_machine::{Action, Peer};
+use keel_machine::{Action, Event, Input, Peer, Snapshot};
 use keel_proof::catalog::{Record, User};
+use keel_proof::map::MemoryNodes;
+use keel_proof::state::State;
 use keel_proof::{Block, Command, Epoch, Height, Op, Order, ServerId, Succession, VersionNumber, View};
+use keel_proof::{Certificate, Head, Lineage, Phase, Verifier};
 use keel_wire::ring::{Parcel, Progress, Standing, ToMember, Update};
 
-use crate::peers::{RING, SECONDARY, futile, key, rekey};
+use crate::peers::{RING, SECONDARY, SPARE, futile, key, rekey};
 use crate::stage::{MOMENT, Stage};
 use crate::views::proposal;
 
@@ -116,4 +119,44 @@ fn a_flood_of_costly_requests_gets_one_share_of_the_work_and_not_of_the_requests
     }));
     assert!(light.iter().all(|entry| proposed.contains(entry)));
     assert!(proposed.len() <= light.len() + 2, "{} costly requests", proposed.len() - light.len());
+}
+
+#[test]
+fn only_an_order_that_gives_a_server_a_seat_opens_one() {
+    let mut stage = Stage::starting(SPARE);
+    let mut unsigned = stage.peers.seating();
+    unsigned.order.signatures.clear();
+    for (mandate, seats) in [(unsigned, 0), (stage.peers.fence(), 0), (stage.peers.seating(), 1)] {
+        stage.send_order(mandate, None);
+        assert_eq!(stage.seats(), seats);
+    }
+}
+
+/// Only more than f liars can make two chains of epochs. A crash would stop the server's other rings too.
+#[test]
+fn a_copy_from_a_fork_of_the_epochs_crashes_nobody() {
+    let mut stage = Stage::new(3);
+    let founders = Arc::clone(&stage.peers.rules.committee);
+    let (mut ours, theirs) = (founders.successor(View(0)), founders.successor(View(0)));
+    ours.members[0].voting = key("second voting", 0).public();
+    let [to_ours, to_theirs, onward] =
+        [(&*founders, &ours), (&*founders, &theirs), (&theirs, &theirs.successor(View(0)))].map(
+            |(from, to)| {
+                let successors = vec![to.clone()];
+                let (height, handover) = (Height(to.epoch.0), Some(Head::digest_of_successors(&successors)));
+                let last = Head { epoch: from.epoch, height, handover, ..stage.peers.genesis.clone() };
+                stage.peers.rules.committee = Arc::new(from.clone());
+                let certificate = Certificate(stage.peers.quorum(&[0, 1, 2], Phase::Commit, 0, &last));
+                Succession::Handover { certificate, successors, split: None }
+            },
+        );
+    stage.answer(&[0], Standing { successions: vec![to_ours], ..stage.standing() });
+
+    let (verifier, mut lineage) = (Verifier::default(), Lineage::new(founders));
+    let Succession::Handover { certificate, .. } = onward.clone() else { unreachable!() };
+    lineage.extend(&verifier, &[to_theirs, onward]).unwrap();
+    let certificate = verifier.certificate(&theirs, certificate).unwrap();
+    let state = State::empty(Arc::new(MemoryNodes::default()));
+    stage.handle(Input::Event(Event::Copied(Snapshot { lineage, certificate, state })));
+    assert_eq!(stage.final_head(), None);
 }

@@ -12,7 +12,7 @@ use keel_proof::map::{MemoryNodes, NodeSource};
 use keel_proof::{Attestation, Blob, Entry, Epoch, Hash, Head, Height, Mandate, Op, Phase, RingId};
 use keel_proof::{ServerId, View};
 use keel_ring::{Primary, first_record};
-use keel_wire::admin::{Activity, Instruction};
+use keel_wire::admin::{Activity, Instruction, Report};
 use keel_wire::reply::Reply;
 use keel_wire::ring::{Asker, Echo, Progress, Standing, ToMember, ToRing, Update, ViewChange, Vote};
 use keel_wire::tree::ToTree;
@@ -86,10 +86,18 @@ fn boot(peers: &Peers, me: u32, log: &[Blob], now: Now) -> Primary {
 impl Stage {
     /// Server `me` of a new ring, ready to vote.
     pub fn new(me: u32) -> Self {
+        let mut stage = Self::starting(me);
+        stage.run_for(STEP * 2);
+        stage.answer_the_roll();
+        stage
+    }
+
+    /// Server `me` of a new ring, before it has heard from anyone.
+    pub fn starting(me: u32) -> Self {
         let (peers, log) =
             (Peers::new(), vec![first_record(&keel_proof::VotingKeys::make(|kind| key(kind, me)))]);
         let now = Now { instant: Instant::default(), time: DAWN };
-        let mut stage = Self {
+        Self {
             member: boot(&peers, me, &log, now),
             synced: log.len(),
             actions: Vec::new(),
@@ -102,10 +110,7 @@ impl Stage {
             now,
             log,
             me,
-        };
-        stage.run_for(STEP * 2);
-        stage.answer_the_roll();
-        stage
+        }
     }
 
     /// Cuts the power, and starts the member again. It is then calling the roll.
@@ -281,14 +286,27 @@ impl Stage {
 
     /// Gives what the member then says that it is doing.
     pub fn instruct(&mut self, mandate: Mandate) -> Activity {
-        let instruction = Instruction { ring: RING, mandate, successions: Vec::new(), prepared: None };
+        self.send_order(mandate, None).expect("the mandate is sound").seats[0].activity
+    }
+
+    /// Gives the member's report, unless it declines.
+    pub fn send_order(&mut self, mandate: Mandate, prepared: Lock) -> Option<Report> {
+        let instruction = Instruction { ring: RING, mandate, successions: Vec::new(), prepared };
+        self.ask_for_report(ToRing::Obey(Tag(0), Box::new(instruction)))
+    }
+
+    /// How many seats the server has open.
+    pub fn seats(&mut self) -> usize {
+        self.ask_for_report(ToRing::Survey(Tag(0))).expect("anyone may survey").seats.len()
+    }
+
+    fn ask_for_report(&mut self, message: ToRing) -> Option<Report> {
         let before = self.actions.len();
-        self.ask(ToRing::Obey(Tag(0), Box::new(instruction)));
-        let activity = self.actions[before..].iter().find_map(|action| match action {
-            Action::Send(_, Message::Reply(_, Reply::Report(report))) => Some(report.seats[0].activity),
+        self.ask(message);
+        self.actions[before..].iter().find_map(|action| match action {
+            Action::Send(_, Message::Reply(_, Reply::Report(report))) => Some((**report).clone()),
             _ => None,
-        });
-        activity.expect("the mandate is sound")
+        })
     }
 
     fn ask(&mut self, message: ToRing) {

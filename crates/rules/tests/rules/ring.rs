@@ -151,8 +151,7 @@ impl Ring {
         self.nodes.flush(executed.state.map());
         self.tip = executed;
         if let Some(next) = self.tip.successors.first() {
-            let successors = self.tip.successors.clone();
-            self.successions.push(Succession::Handover { certificate: self.certificate(), successors });
+            self.successions.extend(self.tip.handover(&self.certificate()));
             self.rules.committee = Arc::new(next.clone());
         }
         block

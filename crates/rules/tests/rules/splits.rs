@@ -91,7 +91,7 @@ fn each_half_sheds_the_other_a_little_at_a_time_and_counts_its_own() {
     let mut lower = Ring::holding(numbered(3000));
     assert_eq!(lower.split(None), DONE);
     let mut upper = lower.offshoot();
-    let middle: u64 = upper.rules.committee.range.start.path.parse().unwrap();
+    let middle = numbered(3000).filter(|path| *path < upper.rules.committee.range.start.path).count() as u64;
     assert!((1000..2000).contains(&middle), "{middle}");
     let everything = KeyRange::born_in(RingId(1));
     for (half, files) in [(&mut lower, middle), (&mut upper, 3000 - middle)] {
@@ -107,6 +107,19 @@ fn each_half_sheds_the_other_a_little_at_a_time_and_counts_its_own() {
         half.idle(1);
         assert_eq!(half.tip.head.root, root);
         assert_eq!(half.split(None), DONE);
+    }
+}
+
+/// Anyone can learn a ring's range.
+#[test]
+fn the_boundary_that_a_ring_chooses_is_no_files_name() {
+    for files in [2, 5, 1000] {
+        let names = (0..files).map(|number: u32| format!("patients/{}.csv", Hash::of("name", &number)));
+        let mut ring = Ring::holding(names.clone());
+        assert_eq!(ring.split(None), DONE);
+        let at = &ring.tip.successors[1].range.start.path;
+        assert_eq!(at.len(), "patients/".len() + 1, "{at}");
+        assert!(names.clone().any(|name| name < *at) && names.clone().any(|name| name > *at));
     }
 }
 

@@ -11,7 +11,8 @@ use keel_sim::{Ask, Detail, Node, Shape, Sim};
 use keel_wire::Message;
 use keel_wire::ring::ToRing;
 
-use crate::{JOB, RING, audit, begin_save, between_members, cluster, keep_saving, read, save, secs, servers};
+use crate::{JOB, LARGE, RING, audit, begin_save, between_members, cluster};
+use crate::{keep_saving, read, replace, save, secs, servers};
 
 #[test]
 fn evidence_against_an_equivocator_outlives_a_restart_and_verifies() {
@@ -59,6 +60,23 @@ fn a_ring_without_a_quorum_waits_and_harms_no_other() {
         println!("f = {faults}: saves resumed after {:?}", sim.now() - began);
         audit(&mut sim, latest);
     }
+}
+
+#[test]
+fn a_member_that_was_replaced_while_it_was_cut_off_finds_out_and_can_join_again() {
+    let mut sim = cluster(1, [3]);
+    let (absent, spare) = (ServerId(3), sim.shape.spare(0));
+    save(&mut sim, 0, LARGE);
+    sim.isolate(&[Node::Server(absent)]);
+    replace(&mut sim, vec![absent]);
+    sim.run_for(secs(10));
+    sim.reconnect();
+    assert!(sim.run_until(JOB, |sim| sim.holds_nothing_of(absent, sim.projects[0])));
+
+    replace(&mut sim, vec![spare]);
+    assert!(sim.members(RING).contains(&absent) && sim.holds_all(absent));
+    let latest = save(&mut sim, 0, 100);
+    audit(&mut sim, latest);
 }
 
 #[test]

@@ -11,13 +11,13 @@ use std::sync::Arc;
 
 use keel_client::core::Recency;
 use keel_proof::{Certificate, Charter, Command, Condition, Epoch, Hash, Head, Key, Mandate, Order, Outcome};
-use keel_proof::{Phase, Quorum, RingId, Seal, ServerId, SiteId, Succession, View};
+use keel_proof::{Phase, Quorum, RingId, Seal, ServerId, SiteId, Split, Succession, Time, View};
 use keel_sim::{Ask, Detail, Node, Shape, Sim, Told, key};
 use keel_wire::admin::Instruction;
 use keel_wire::ring::{Standing, ToMember, ToRing, Vote};
 use keel_wire::{Message, Tag};
 
-use crate::{JOB, RING, secs};
+use crate::{JOB, RING, mandate, secs};
 
 fn save_in(sim: &mut Sim, project: usize, path: &str) -> Option<Outcome> {
     let file = Key::new(sim.projects[project], path);
@@ -107,7 +107,9 @@ fn one_liar_at_a_split(faults: usize, seed: u64) {
     let quorum = Quorum { phase: Phase::Commit, view, head, votes: commits.into_iter().collect() };
     let successors = committee.halves(&at, view).unwrap().to_vec();
     let offshoot = successors[1].ring;
-    let split = Succession::Handover { certificate: Certificate(Arc::new(quorum)), successors };
+    let order = Split { ring: RING, range: committee.range.clone(), at: Some(at), expires: Time(u64::MAX) };
+    let (certificate, split) = (Certificate(Arc::new(quorum)), Some(mandate(&sim, Command::Split(order))));
+    let split = Succession::Handover { certificate, successors, split };
     for victim in honest {
         sim.forge(
             liar,

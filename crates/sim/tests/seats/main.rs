@@ -4,13 +4,16 @@ mod absences;
 mod lost_votes;
 mod moves;
 mod recoveries;
+mod stolen_ring;
 
 use std::time::Duration;
 
 use keel_admin::Error as JobError;
 use keel_client::Error;
 use keel_client::core::Recency;
-use keel_proof::{Blob, Condition, Outcome, RingId, ServerId, SiteId, VersionNumber};
+use keel_proof::{
+    Blob, Command, Condition, Mandate, Order, Outcome, RingId, ServerId, SiteId, VersionNumber,
+};
 use keel_sim::{Ask, CallId, Detail, Job, Shape, Sim, Told, key};
 use keel_wire::Message;
 use keel_wire::ring::{ToMember, ToRing};
@@ -31,6 +34,12 @@ fn cluster(faults: usize, spares: impl IntoIterator<Item = u16>) -> Sim {
 
 fn servers(ids: impl IntoIterator<Item = u32>) -> Vec<ServerId> {
     ids.into_iter().map(ServerId).collect()
+}
+
+/// Signed by the administrator.
+fn mandate(sim: &Sim, command: Command) -> Box<Mandate> {
+    let order = Order::new(sim.directory.cluster, command).signed_by(&key("administrator", 0));
+    Box::new(Mandate { charter: sim.directory.founding.charter(), rotations: Vec::new(), order })
 }
 
 fn begin_save(sim: &mut Sim, user: usize, size: usize) -> CallId {

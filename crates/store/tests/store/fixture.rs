@@ -69,6 +69,13 @@ impl Server {
         certify(self.directory.lineage(RING).unwrap(), height, state, None)
     }
 
+    /// The administrator's order to split the ring as it was founded.
+    pub fn order_split(&self) -> Box<Mandate> {
+        let split = Split { ring: RING, range: KeyRange::born_in(RING), at: None, expires: Time(0) };
+        let order = Order::new(self.directory.cluster, Command::Split(split)).signed_by(&administrator());
+        Box::new(Mandate { charter: self.directory.founding.charter(), rotations: Vec::new(), order })
+    }
+
     /// The lineage after a recovery that went on from this head.
     pub fn recover(&self, last: &Snapshot) -> Lineage {
         let mut lineage = last.lineage.clone();

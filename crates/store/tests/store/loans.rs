@@ -19,7 +19,8 @@ fn an_offshoot_keeps_its_state_through_restarts_when_its_parent_moves_on_or_is_a
     let (mut lineage, state) = (server.directory.lineage(RING).unwrap(), saved(&flushed, 900..1100));
     let successors = lineage.committee().halves(&key(1000), View(0)).unwrap().to_vec();
     let last = certify(lineage.clone(), 2, &state, Some(Head::digest_of_successors(&successors)));
-    let handover = Succession::Handover { certificate: last.certificate.clone().into_inner(), successors };
+    let (certificate, split) = (last.certificate.clone().into_inner(), Some(server.order_split()));
+    let handover = Succession::Handover { certificate, successors, split };
     lineage.extend(&Verifier::default(), &[handover]).unwrap();
     let offshoot = lineage.offshoots(Epoch(0)).next().unwrap();
     let (ring, branch) = (offshoot.ring(), state.branch(running.store.nodes(offshoot.ring())));

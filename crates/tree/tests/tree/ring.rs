@@ -98,9 +98,7 @@ impl Ring {
         let votes = self.quorum(Claim::Vote(Phase::Commit, head.ballot(view))).collect();
         let signed = Certificate(Arc::new(Quorum { phase: Phase::Commit, view, head, votes }));
         let certificate = self.verifier.certificate(self.lineage.committee(), signed.clone()).unwrap();
-        if !self.last.successors.is_empty() {
-            let handover =
-                Succession::Handover { certificate: signed, successors: self.last.successors.clone() };
+        if let Some(handover) = self.last.handover(&signed) {
             self.lineage.extend(&self.verifier, &[handover]).unwrap();
         }
         let snapshot =

@@ -92,7 +92,7 @@ pub fn committee() -> Committee {
 }
 
 pub fn successions() -> Vec<Succession> {
-    vec![Succession::Handover { certificate: certificate(), successors: vec![committee()] }]
+    vec![Succession::Handover { certificate: certificate(), successors: vec![committee()], split: None }]
 }
 
 pub fn administrators() -> Administrators {

@@ -1,0 +1,130 @@
+//! A thief has 2f+1 voting keys of one ring. That ring has no guarantees, and every other ring keeps all of its own.
+
+use std::sync::Arc;
+
+use keel_client::core::Recency;
+use keel_proof::*;
+use keel_sim::{Ask, Detail, Node, Shape, Sim, key};
+use keel_wire::Message;
+use keel_wire::ring::{Standing, ToMember, ToRing};
+
+use crate::{RING, mandate, read, save, secs};
+
+const STOLEN: RingId = RingId(2);
+const REFUSED: Option<Outcome> = Some(Outcome::Refused(Refusal::Invalid));
+
+fn cluster() -> (Sim, Committee) {
+    let mut sim = Sim::new(1, Shape { projects: 2, ..Shape::tolerating(1) }, Detail::Faults);
+    save(&mut sim, 0, 100);
+    let stolen = sim.committee(STOLEN).clone();
+    (sim, stolen)
+}
+
+fn forge(
+    old: &Committee,
+    height: Height,
+    successors: &[Committee],
+    split: Option<Box<Mandate>>,
+) -> Succession {
+    let head = Head {
+        cluster: old.cluster,
+        ring: old.ring,
+        range: old.range.clone(),
+        epoch: old.epoch,
+        height,
+        parent: Hash::default(),
+        time: Time(0),
+        batch: Hash::default(),
+        root: Hash::default(),
+        handover: Some(Head::digest_of_successors(successors)),
+    };
+    let statement = old.statement(Claim::Vote(Phase::Commit, head.ballot(View(0))));
+    let votes = (0..3).map(|n| (ServerId(n), Seal::alone(&key("voting", n), &statement))).collect();
+    let certificate = Certificate(Arc::new(Quorum { phase: Phase::Commit, view: View(0), head, votes }));
+    Succession::Handover { certificate, successors: successors.to_vec(), split }
+}
+
+fn announce(
+    sim: &mut Sim,
+    old: &Committee,
+    successors: &[Committee],
+    split: Option<Box<Mandate>>,
+) -> Option<Outcome> {
+    let op =
+        Op::Announce { ring: old.ring, successions: vec![forge(old, Height(1 << 20), successors, split)] };
+    sim.call(2, Ask::Administer(Key::new(ProjectId::CATALOG, ""), op)).outcome()
+}
+
+fn order_split(sim: &Sim, of: &Committee) -> Option<Box<Mandate>> {
+    let split = Split { ring: of.ring, range: of.range.clone(), at: None, expires: Time(u64::MAX) };
+    Some(mandate(sim, Command::Split(split)))
+}
+
+#[test]
+fn a_handover_cannot_claim_another_rings_range() {
+    let (mut sim, stolen) = cluster();
+    let moved = Committee { range: sim.range(RING).clone(), ..stolen.successor(View(0)) };
+    let abroad = Committee { cluster: ClusterId(Hash::default()), ..stolen.successor(View(0)) };
+    assert_eq!(announce(&mut sim, &stolen, std::slice::from_ref(&moved), None), REFUSED);
+    assert_eq!(announce(&mut sim, &stolen, &[abroad], None), REFUSED);
+    let halves = Committee { epoch: stolen.epoch, ..moved }.halves(&sim.file("m"), View(0)).unwrap();
+    let order = order_split(&sim, &stolen);
+    assert_eq!(announce(&mut sim, &stolen, &halves, order), REFUSED);
+
+    sim.run_for(secs(2));
+    sim.confirm_epochs(1);
+    assert!(read(&mut sim, 1, Recency::Fresh).is_ok());
+}
+
+/// Each new ring takes a record in the catalog, which every client reads, and a seat on its members.
+#[test]
+fn only_the_administrators_can_make_a_new_ring() {
+    let (mut sim, stolen) = cluster();
+    let halves = stolen.halves(&Key::new(sim.projects[1], "m"), View(0)).unwrap();
+    let (of_another, order) = (order_split(&sim, sim.committee(RING)), order_split(&sim, &stolen));
+    let mut padded = order.clone().unwrap();
+    padded.order.signatures.resize(1 + limits::ORDER_SIGNATURES, padded.order.signatures[0]);
+    let mut unsigned = order.clone().unwrap();
+    unsigned.order.signatures.clear();
+    for wrong in [None, of_another, Some(padded), Some(unsigned)] {
+        assert_eq!(announce(&mut sim, &stolen, &halves, wrong), REFUSED);
+    }
+    let mut too_long = halves.clone();
+    too_long[0].range.end.path = "m".repeat(1 + limits::PATH_BYTES);
+    too_long[1].range.start = too_long[0].range.end.clone();
+    assert_eq!(announce(&mut sim, &stolen, &too_long, order.clone()), REFUSED);
+    assert!(matches!(announce(&mut sim, &stolen, &halves, order), Some(Outcome::Saved(_))));
+}
+
+/// The thief shows the ring's honest members a next epoch that names the wrong keys, or the last numbers there are.
+#[test]
+fn no_handover_of_one_ring_stops_its_members_in_another() {
+    let changes: [fn(&mut Committee, &mut Height); 4] = [
+        |next, _| next.members.iter_mut().for_each(|it| it.voting = key("unknown", it.server.0).public()),
+        |next, _| next.members.iter_mut().for_each(|it| it.server = ServerId(u32::MAX - it.server.0)),
+        |next, _| next.first_view = View(u64::MAX),
+        |_, height| *height = Height(u64::MAX),
+    ];
+    for change in changes {
+        let (mut sim, stolen) = cluster();
+        let (mut next, mut height) = (stolen.successor(View(0)), Height(1 << 20));
+        change(&mut next, &mut height);
+        let standing = Standing {
+            nonce: Hash::default(),
+            successions: vec![forge(&stolen, height, &[next], None)],
+            certificate: None,
+            lock: None,
+            your_votes: Vec::new(),
+            your_view_change: None,
+        };
+        let message = ToMember::Standing(Box::new(standing));
+        let message = Message::Ring(ToRing::Member { ring: STOLEN, epoch: Epoch(1), message });
+        for victim in 1..4 {
+            sim.forge(ServerId(0), Node::Server(ServerId(victim)), message.clone());
+        }
+        sim.run_for(secs(30));
+        assert!(sim.rare.contains_key("entered a new epoch"));
+        assert_eq!(save(&mut sim, 0, 100), VersionNumber(2));
+        assert_eq!(sim.committee(RING).epoch, Epoch(0));
+    }
+}
