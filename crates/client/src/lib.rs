@@ -37,6 +37,6 @@ mod profile;
 pub use crate::core::{Prepared, Recency};
 pub use certified::Certified;
 pub use error::{Account, Class, Error, Trouble, Witness};
-pub use handle::{Client, File, Page, Paging, Pick, Staged, User, WHOLE};
+pub use handle::{Client, Draft, File, Page, Paging, Pick, Staged, User, WHOLE};
 pub use keeper::Keeper;
 pub use profile::{HOME_VARIABLE, Profile};

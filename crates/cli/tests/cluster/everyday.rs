@@ -41,18 +41,20 @@ fn a_sync_copies_what_differs_and_deletes_only_when_told() {
     shell.run("sync keel://demo/s down");
     assert!(shell.read("down/stray").is_some() && shell.read("down/deep/large") == Some(large(1)));
     shell.fails("sync --delete keel://demo/mistyped down", 3, "no such");
-    shell.run("sync --delete keel://demo/s down");
+    shell.fails("sync --delete keel://demo/s down", 4, "stray: left alone");
+    shell.run("sync --delete --force keel://demo/s down");
     assert_eq!(shell.read("down/stray"), None);
 
     let time = || shell.path("down/deep/large").metadata().unwrap().modified().unwrap();
     let set = |time| fs::File::open(shell.path("down/deep/large")).unwrap().set_modified(time).unwrap();
     let copied = time();
     set(SystemTime::now() + Duration::from_secs(9));
-    assert!(shell.run("sync keel://demo/s down").starts_with("nothing to do"));
+    assert_eq!(shell.run("sync keel://demo/s down"), "updated down/deep/large\n");
+    assert_eq!(time(), copied);
     shell.write("down/deep/large", large(2));
     set(copied);
-    assert!(shell.run("sync keel://demo/s down").starts_with("nothing to do"));
-    assert_eq!(shell.run("sync -n --checksum keel://demo/s down"), "would copy deep/large\n");
+    shell.fails("sync keel://demo/s down", 4, "deep/large: left alone");
+    assert_eq!(shell.run("sync -n --checksum --force keel://demo/s down"), "would copy deep/large\n");
 }
 
 #[test]

@@ -6,7 +6,7 @@ use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 use std::process::Stdio;
 
-use keel_client::{Pick, Recency, Staged, User, WHOLE};
+use keel_client::{Draft, Pick, Recency, Staged, User, WHOLE};
 use keel_proof::content::Content;
 use keel_proof::{Condition, Hash, Key, Metadata};
 use tokio::io::AsyncReadExt;
@@ -111,8 +111,13 @@ async fn a_transfer_that_is_cut_short_leaves_nothing_under_the_final_name() {
 
     let content = save(&user, &key, user.stage(&key, &file[..]).await.unwrap()).await;
     let partial = || fs::read_dir(folder.path()).unwrap().next().map(|entry| entry.unwrap().path());
+    let download = async |user: &User| {
+        let open_folder = fs::File::open(folder.path()).unwrap();
+        let draft = Draft::open(open_folder.into(), target.file_name().unwrap(), 0o600).unwrap();
+        user.download_draft(&key, content, &draft).await.map(|()| draft.publish().unwrap())
+    };
     tokio::select! {
-        ended = user.download_file(&key, content, &target) => panic!("{ended:?}"),
+        ended = download(&user) => panic!("{ended:?}"),
         () = until(|| partial().is_some_and(|path| path.metadata().unwrap().len() > 18 * MIB as u64)) => {}
     }
     assert!(!target.exists());
@@ -123,7 +128,7 @@ async fn a_transfer_that_is_cut_short_leaves_nothing_under_the_final_name() {
     eventually("the first download has let go", || left.try_lock().is_ok());
     drop(left);
     let (user, _) = connect(&cluster).await;
-    user.download_file(&key, content, &target).await.unwrap();
+    download(&user).await.unwrap();
     assert!(moved(&user) < 16 * MIB);
     assert!(fs::read(&target).unwrap() == file);
     assert_eq!(partial(), Some(target));

@@ -7,7 +7,7 @@ use keel_client::{HOME_VARIABLE, Profile};
 use keel_proof::{Hash, SecretKey};
 use serde_json::Value;
 
-use crate::harness::{Cluster, fails, succeeds};
+use crate::harness::{Cluster, KEEL, fails, succeeds};
 
 /// Runs command lines in a folder of its own, as one user.
 pub struct Shell<'a> {
@@ -29,7 +29,7 @@ impl<'a> Shell<'a> {
         Self { cluster, folder, profile }
     }
 
-    fn command(&self, line: &str) -> std::process::Command {
+    pub fn command(&self, line: &str) -> std::process::Command {
         let mut command = self.cluster.keel(&line.split(' ').collect::<Vec<_>>());
         command.current_dir(&self.folder).env(HOME_VARIABLE, self.profile.folder());
         command
@@ -43,6 +43,15 @@ impl<'a> Shell<'a> {
     #[track_caller]
     pub fn fails(&self, line: &str, code: i32, saying: &str) {
         fails(&mut self.command(line), code, saying);
+    }
+
+    /// Runs a shell script that has `keel` on its path, and stops at the first command that fails.
+    #[track_caller]
+    pub fn script(&self, script: &str) -> String {
+        let programs = Path::new(KEEL).parent().unwrap().display();
+        let mut shell = std::process::Command::new("sh");
+        shell.args(["-ec", script]).env("PATH", format!("{programs}:{}", std::env::var("PATH").unwrap()));
+        succeeds(shell.current_dir(&self.folder).env(HOME_VARIABLE, self.profile.folder()))
     }
 
     pub fn json(&self, line: &str, field: &str) -> Vec<Value> {

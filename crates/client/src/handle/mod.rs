@@ -28,7 +28,7 @@ use crate::core::{Core, Done, Operation, Session, Windows};
 use crate::driver::{Driver, lock};
 pub(crate) use catalog::Records;
 use confirmation::Confirmation;
-pub use content::Staged;
+pub use content::{Draft, Staged};
 pub use reads::{File, Page, Paging, Pick, WHOLE};
 
 /// Well within the time after which an idle link closes.

@@ -3,6 +3,8 @@
 use std::path::PathBuf;
 use std::{fmt, str::FromStr};
 
+use clap::builder::{OsStringValueParser, TypedValueParser, ValueParser, ValueParserFactory};
+
 use super::show::printable;
 
 const SCHEME: &str = "keel://";
@@ -95,6 +97,19 @@ impl FromStr for Place {
             _ if text.starts_with("keel:") => text.parse().map(Self::Keel),
             _ => Ok(Self::Local(text.into())),
         }
+    }
+}
+
+/// A local path need not be UTF-8, so that one such name among many fails alone.
+impl ValueParserFactory for Place {
+    type Parser = ValueParser;
+
+    fn value_parser() -> ValueParser {
+        ValueParser::new(OsStringValueParser::new().try_map(|text| match text.to_str() {
+            Some(text) => text.parse(),
+            None if text.as_encoded_bytes().starts_with(b"keel:") => Err("a path in Keel is UTF-8".into()),
+            None => Ok(Self::Local(text.into())),
+        }))
     }
 }
 

@@ -17,37 +17,95 @@ const BUDGET: u32 = 32 * 1024;
 /// With this many requests unanswered the cluster is out of reach, and the rest would only time out too.
 const MOST_UNANSWERED: usize = 64;
 
-/// Each job comes with its file's size. `did` is for the summary, as in "copied 3 files".
+/// Runs the jobs and reports on them. See [`Batch::run`] and [`Batch::summarize`].
 pub async fn run(desk: &Desk, did: &str, jobs: Vec<(u64, impl Future<Output = Result<Line>>)>) -> Result<()> {
-    let (total, budget) = (jobs.len(), &Semaphore::new(BUDGET as usize));
-    let within_budget = |(size, job): (u64, _)| async move {
-        let _room = budget.acquire_many((size / 1024).min(u64::from(BUDGET / 2)) as u32).await?;
-        job.await
-    };
-    let progress = Progress::of(jobs.iter().map(|(size, _)| *size));
-    let mut bar = Box::pin(progress.draw(desk));
-    let mut results = stream::iter(jobs).map(within_budget).buffer_unordered(AT_ONCE);
-    let (mut lines, mut errors, mut unanswered) = (Vec::new(), Vec::new(), 0);
-    while unanswered < MOST_UNANSWERED
-        && let Some(result) =
-            tokio::select! { result = results.next() => result, never = &mut bar => match never {} }
-    {
-        progress.count_one();
+    let mut batch = Batch::new(desk);
+    batch.run(jobs).await;
+    batch.summarize(did)?;
+    batch.finish()
+}
+
+/// The results of a command that works in several steps.
+pub struct Batch<'a> {
+    desk: &'a Desk,
+    /// The successes since the last summary.
+    lines: Vec<Line>,
+    /// The jobs since the last summary that failed, or were never started.
+    undone: usize,
+    errors: Vec<anyhow::Error>,
+}
+
+impl<'a> Batch<'a> {
+    pub fn new(desk: &'a Desk) -> Self {
+        Self { desk, lines: Vec::new(), undone: 0, errors: Vec::new() }
+    }
+
+    /// Each job comes with its file's size.
+    pub async fn run(&mut self, jobs: Vec<(u64, impl Future<Output = Result<Line>>)>) {
+        let (mut left, budget) = (jobs.len(), &Semaphore::new(BUDGET as usize));
+        let within_budget = |(size, job): (u64, _)| async move {
+            let _room = budget.acquire_many((size / 1024).min(u64::from(BUDGET / 2)) as u32).await?;
+            job.await
+        };
+        let progress = Progress::of(jobs.iter().map(|(size, _)| *size));
+        let mut bar = Box::pin(progress.draw(self.desk));
+        let mut results = stream::iter(jobs).map(within_budget).buffer_unordered(AT_ONCE);
+        let mut unanswered = 0;
+        while unanswered < MOST_UNANSWERED
+            && let Some(result) =
+                tokio::select! { result = results.next() => result, never = &mut bar => match never {} }
+        {
+            progress.count_one();
+            left -= 1;
+            let class = result.as_ref().err().and_then(|error| error.downcast_ref()).map(Error::class);
+            unanswered += usize::from(class == Some(Class::Unavailable));
+            self.add(result);
+        }
+        self.undone += left;
+    }
+
+    /// Counts the result of a job that was done elsewhere.
+    pub fn add(&mut self, result: Result<Line>) {
         match result {
-            Ok(line) => lines.push(line),
+            Ok(line) => self.lines.push(line),
             Err(error) => {
-                unanswered += usize::from(error.downcast_ref().map(Error::class) == Some(Class::Unavailable));
-                errors.push(error);
+                self.undone += 1;
+                self.errors.push(error);
             }
         }
     }
-    drop(bar);
-    let done = lines.len();
-    if total > 1 && !desk.json {
-        lines = vec![Line { text: format!("{did} {done} of {total} files"), json: ().into() }];
+
+    /// Keeps an error for the end, without counting it as a file in the summary.
+    pub fn add_error(&mut self, error: anyhow::Error) {
+        self.errors.push(error);
     }
-    desk.show(lines)?;
-    let Some(last) = errors.pop() else { return Ok(()) };
-    errors.iter().for_each(|error| exit::warn(error, desk.json));
-    Err(last)
+
+    /// Whether anything has failed, other than by a conflict.
+    pub fn has_failed(&self) -> bool {
+        !self.errors.iter().all(exit::is_conflict)
+    }
+
+    /// Shows the results since the last summary. `did` is its verb, as in "copied 3 of 3 files".
+    pub fn summarize(&mut self, did: &str) -> Result<()> {
+        let (lines, undone) = (std::mem::take(&mut self.lines), std::mem::take(&mut self.undone));
+        if self.desk.json {
+            return self.desk.show(lines);
+        }
+        let (folders, files): (Vec<_>, Vec<_>) = lines.into_iter().partition(Line::is_of_folder);
+        let summary = |text| vec![Line { text, json: ().into() }];
+        self.desk.show(match files.len() + undone {
+            0 if folders.len() > 1 => summary(format!("{did} {} folders", folders.len())),
+            0 => folders,
+            1 => files,
+            total => summary(format!("{did} {} of {total} files", files.len())),
+        })
+    }
+
+    /// Shows every error. The exit code is that of a conflict only if nothing else went wrong.
+    pub fn finish(mut self) -> Result<()> {
+        self.errors.sort_by_key(|error| !exit::is_conflict(error));
+        let Some(last) = self.errors.pop() else { return Ok(()) };
+        self.errors.iter().for_each(|error| exit::warn(error, self.desk.json));
+        Err(last)
+    }
 }

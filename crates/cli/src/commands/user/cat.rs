@@ -7,7 +7,10 @@ use anyhow::{Context, Result};
 
 use super::address::Address;
 use super::desk::Desk;
+use super::exit::usage;
+use super::folder::{Kind, link_target};
 use super::pipes;
+use super::show::printable;
 
 /// Write files to standard output. Every byte is verified before it is written.
 #[derive(clap::Args)]
@@ -42,6 +45,14 @@ pub async fn run(desk: &Desk, args: &Args) -> Result<()> {
 
 pub async fn write_out(desk: &Desk, address: &Address, version: Option<u64>, bytes: Bytes) -> Result<()> {
     let (file, _) = desk.find(address, version).await?;
+    match file.attributes().kind {
+        Kind::File => {}
+        Kind::Folder => return usage(format!("{address} is a folder")),
+        Kind::Link => {
+            let target = printable(&link_target(desk, &file).await?.to_string_lossy());
+            return usage(format!("{address} is a link to {target}, and Keel follows no links"));
+        }
+    }
     let written =
         desk.user.download(&file.key, file.content, bytes.within(file.content.size), pipes::output());
     written.await.with_context(|| address.to_string())

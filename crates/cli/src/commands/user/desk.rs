@@ -39,6 +39,7 @@ pub struct Desk {
 }
 
 /// A version that is not a delete.
+#[derive(Clone)]
 pub struct Stored {
     pub address: Address,
     pub key: Key,
@@ -47,9 +48,6 @@ pub struct Stored {
     pub time: Time,
     pub metadata: Metadata,
 }
-
-/// In a large file's metadata: when its source was last modified, in microseconds.
-pub const MODIFIED: &str = "keel.modified";
 
 impl Stored {
     pub fn of(address: Address, project: ProjectId, version: Version) -> Option<Self> {
@@ -62,12 +60,6 @@ impl Stored {
             time,
             metadata,
         })
-    }
-
-    /// The time that a local copy has for as long as it is untouched.
-    pub fn modified(&self) -> Time {
-        let noted = self.metadata.get(MODIFIED).and_then(|text| str::from_utf8(text).ok()?.parse().ok());
-        noted.map_or(self.time, Time)
     }
 }
 
@@ -138,7 +130,7 @@ impl Desk {
         Ok(count)
     }
 
-    /// Every file in a folder and below it. A folder exists only while it holds one.
+    /// Every file, link and folder marker in a folder and below it. A folder with none of these does not exist.
     pub async fn files_in(&self, folder: &Address) -> Result<Vec<Stored>> {
         let (project, mut files) = (self.key(folder).await?.project, Vec::new());
         let stored = |item| match item {

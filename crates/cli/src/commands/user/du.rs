@@ -8,6 +8,7 @@ use serde_json::json;
 
 use super::address::Address;
 use super::desk::{Desk, not_found};
+use super::folder::{Attributes, Kind};
 use super::show::{self, Line};
 
 /// Show how much the live files in a folder take. `keel project show` counts old versions too.
@@ -34,9 +35,10 @@ pub async fn run(desk: &Desk, args: &Args) -> Result<()> {
     let add = |items: Vec<Listed>| {
         for item in items {
             let Listed::File { path, version } = item else { continue };
-            total.add(version.size());
+            let files = u64::from(Attributes::of_version(&path, &version).kind != Kind::Folder);
+            total.add(files, version.size());
             if let Some((name, _)) = path[folder.path.len()..].split_once('/').filter(|_| !args.summarize) {
-                below.entry(format!("{name}/")).or_default().add(version.size());
+                below.entry(format!("{name}/")).or_default().add(files, version.size());
             }
         }
         Ok(())
@@ -48,8 +50,8 @@ pub async fn run(desk: &Desk, args: &Args) -> Result<()> {
 }
 
 impl Sum {
-    fn add(&mut self, bytes: u64) {
-        (self.files, self.bytes) = (self.files + 1, self.bytes.saturating_add(bytes));
+    fn add(&mut self, files: u64, bytes: u64) {
+        (self.files, self.bytes) = (self.files + files, self.bytes.saturating_add(bytes));
     }
 
     fn line(self, address: &Address) -> Line {

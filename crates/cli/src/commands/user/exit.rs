@@ -33,6 +33,15 @@ pub fn mismatch<T>(why: impl Into<String>) -> anyhow::Result<T> {
     Err(Mismatch(why.into()).into())
 }
 
+/// Work at a sync's destination that the sync would have destroyed, and has left alone.
+#[derive(Debug, thiserror::Error)]
+#[error("left alone, because {0}; --force overrides this")]
+pub struct Conflict(pub &'static str);
+
+pub fn is_conflict(error: &anyhow::Error) -> bool {
+    class(error) == Some(Class::Conflict)
+}
+
 pub fn report(result: anyhow::Result<()>, json: bool) -> ExitCode {
     let Err(error) = result else { return ExitCode::SUCCESS };
     if io_kind(&error) == Some(io::ErrorKind::BrokenPipe) {
@@ -53,10 +62,15 @@ pub fn warn(error: &anyhow::Error, json: bool) {
     }
 }
 
+fn class(error: &anyhow::Error) -> Option<Class> {
+    (error.downcast_ref().map(Error::class))
+        .or(error.is::<Usage>().then_some(Class::Usage))
+        .or(error.is::<Mismatch>().then_some(Class::Unverified))
+        .or(error.is::<Conflict>().then_some(Class::Conflict))
+}
+
 fn code(error: &anyhow::Error) -> u8 {
-    let own =
-        error.is::<Usage>().then_some(Class::Usage).or(error.is::<Mismatch>().then_some(Class::Unverified));
-    match error.downcast_ref().map(Error::class).or(own) {
+    match class(error) {
         None | Some(Class::Local) => 1,
         Some(Class::Usage) => 2,
         Some(Class::NotFound) => 3,

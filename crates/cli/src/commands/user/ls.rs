@@ -6,6 +6,7 @@ use serde_json::json;
 
 use super::address::Address;
 use super::desk::{Desk, not_found};
+use super::folder::{Attributes, Kind};
 use super::project;
 use super::show::{self, Line, printable};
 
@@ -20,18 +21,16 @@ pub struct Args {
     /// Show each file's size, time and version.
     #[arg(short, long)]
     long: bool,
-    /// List every file below, rather than folders.
+    /// List every file, link and empty folder below.
     #[arg(short, short_alias = 'R', long)]
     recursive: bool,
 }
 
 pub async fn run(desk: &Desk, args: &Args) -> Result<()> {
     let Some(address) = &args.address else { return project::list(desk).await };
-    let delimiter = (!args.recursive).then_some("/");
-    let show = |items: Vec<Listed>| desk.show(items.iter().map(|item| line(address, item, args.long)));
-    let mut count = desk.list(&address.join(""), delimiter, show).await?;
+    let mut count = list(desk, args, &address.join("")).await?;
     if count == 0 && !address.is_folder() {
-        count = desk.list(address, delimiter, show).await?;
+        count = list(desk, args, address).await?;
     }
     if count == 0 && !address.path.is_empty() {
         Err(not_found(address, "there is nothing there"))
@@ -40,10 +39,39 @@ pub async fn run(desk: &Desk, args: &Args) -> Result<()> {
     }
 }
 
+/// Shows what starts with `prefix`, and tells how many items there were. A folder's marker is shown only
+/// if nothing else shows that the folder is there: that is, below `prefix`, for an empty folder.
+async fn list(desk: &Desk, args: &Args, prefix: &Address) -> Result<usize> {
+    let folder_line = |path| line(prefix, &Listed::Folder { path }, args.long);
+    // The last marker, until the next item tells whether its folder is empty.
+    let mut marker: Option<String> = None;
+    let show = |items: Vec<Listed>| {
+        let mut lines = Vec::new();
+        for item in items {
+            let (Listed::File { path, .. } | Listed::Folder { path }) = &item;
+            lines.extend(marker.take().filter(|folder| !path.starts_with(folder)).map(folder_line));
+            match &item {
+                Listed::File { version, .. }
+                    if Attributes::of_version(path, version).kind == Kind::Folder =>
+                {
+                    marker = Some(path.clone()).filter(|folder| *folder != prefix.path);
+                }
+                _ => lines.push(line(prefix, &item, args.long)),
+            }
+        }
+        desk.show(lines)
+    };
+    let count = desk.list(prefix, (!args.recursive).then_some("/"), show).await?;
+    desk.show(marker.map(folder_line))?;
+    Ok(count)
+}
+
 fn line(within: &Address, item: &Listed, long: bool) -> Line {
     let (path, details, json) = match item {
         Listed::File { path, version } => {
             let (size, number) = (version.content.map_or(0, |content| content.size), version.number);
+            let is_link = Attributes::of_version(path, version).kind == Kind::Link;
+            let size = if is_link { "link".into() } else { size.to_string() };
             let details = format!("{size:>13}  {}  v{number:<4}", show::date(version.time));
             (path, details, show::version(&within.with_path(path), version))
         }

@@ -8,6 +8,7 @@ mod cp;
 pub mod desk;
 mod du;
 pub mod exit;
+mod folder;
 mod log;
 mod ls;
 mod mv;

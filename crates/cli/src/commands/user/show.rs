@@ -8,6 +8,7 @@ use keel_proof::{Directory, Outcome, ServerId, Time, Version};
 use serde_json::{Value, json};
 
 use super::address::Address;
+use super::folder::Attributes;
 
 /// The last second of the year 9999, where the date format ends.
 const END_OF_DATES: Duration = Duration::from_secs(253_402_300_799);
@@ -16,6 +17,13 @@ const END_OF_DATES: Duration = Duration::from_secs(253_402_300_799);
 pub struct Line {
     pub text: String,
     pub json: Value,
+}
+
+impl Line {
+    /// Whether the result is about a folder itself, which a count of files leaves out.
+    pub fn is_of_folder(&self) -> bool {
+        self.json["folder"] == true || self.json["url"].as_str().is_some_and(|url| url.ends_with('/'))
+    }
 }
 
 pub fn print(lines: impl IntoIterator<Item = Line>, as_json: bool) -> anyhow::Result<()> {
@@ -72,6 +80,7 @@ pub fn version(address: &Address, version: &Version) -> Value {
         "url": address.url(),
         "path": address.path,
         "version": version.number.0,
+        "kind": version.content.map(|_| Attributes::of_version(&address.path, version).kind.name()),
         "deleted": version.content.is_none(),
         "size": version.content.map(|content| content.size),
         "root": version.content.map(|content| content.root.to_string()),

@@ -5,6 +5,7 @@ use keel_client::Recency;
 
 use super::address::Address;
 use super::desk::Desk;
+use super::folder::{Kind, link_target};
 use super::show::{self, Line, printable};
 
 /// Show a file's version, size and author, and who vouches for them.
@@ -25,8 +26,9 @@ pub async fn run(desk: &Desk, args: &Args) -> Result<()> {
     let version = found.as_ref().expect("it was found");
     let (directory, head) = (desk.user.client().directory(), &found.certificate.head);
     let age = found.age.as_secs_f64();
+    let kind = file.attributes().kind;
     let mut rows = vec![
-        ("file", file.address.to_string()),
+        (kind.name(), file.address.to_string()),
         ("version", file.number.to_string()),
         ("size", format!("{} bytes", file.content.size)),
         ("root", file.content.root.to_string()),
@@ -44,6 +46,11 @@ pub async fn run(desk: &Desk, args: &Args) -> Result<()> {
     rows.extend(version.metadata.iter().map(|entry| ("metadata", printable(&label(entry)))));
 
     let mut json = show::version(&file.address, version);
+    if kind == Kind::Link {
+        let target = link_target(desk, &file).await?.to_string_lossy().into_owned();
+        rows.insert(1, ("target", printable(&target)));
+        json["target"] = target.into();
+    }
     json["age_s"] = age.into();
     json["certificate"] = show::certificate(&directory, &found);
     desk.show([Line { text: show::table(&rows), json }])

@@ -1,10 +1,10 @@
 //! Reading content of any size. No byte is handed over before it is verified.
 
-use std::fs::{self, File, TryLockError};
-use std::io::{self, Seek, SeekFrom};
+use std::fs::{self, File};
+use std::io::{Seek, SeekFrom};
 use std::ops::Range;
-use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
-use std::path::{Path, PathBuf};
+use std::os::unix::fs::FileExt;
+use std::path::Path;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -17,7 +17,7 @@ use tokio::sync::mpsc;
 
 use crate::core::{Done, Operation};
 use crate::handle::reads::READ_PATIENCE;
-use crate::{Error, User, WHOLE};
+use crate::{Draft, Error, User, WHOLE};
 
 /// The walk runs this far ahead, so that the transfer never waits for an index.
 const PIECES_AHEAD: usize = 512;
@@ -38,26 +38,16 @@ impl User {
         tokio::try_join!(self.walk(key, content, range, found), self.pour(key, pieces, sink)).map(drop)
     }
 
-    /// Nothing appears at `path` until all of it is verified and synced. If it is cut short, the same
-    /// call again goes on from where it stopped.
-    pub async fn download_file(&self, key: &Key, content: Content, path: &Path) -> Result<(), Error> {
-        let failed = || Error::io(format!("cannot write {}", path.display()));
-        // One chunk has nothing to resume, and thousands may be on their way, so it holds no file open.
-        if content.depth == 0 {
-            let (bytes, path) = (self.fetch(key, content, WHOLE).await?, path.to_owned());
-            let written = tokio::task::spawn_blocking(move || write_whole(&path, &bytes)).await;
-            return written.map_err(io::Error::other).flatten().map_err(failed());
-        }
-        let partial = partial_path(path);
-        let mut file = open_alone(&partial, path).map_err(failed())?;
+    /// Fills a draft with this content, and syncs it. What an earlier download left in the draft is
+    /// checked, and kept as far as it is right.
+    pub async fn download_draft(&self, key: &Key, content: Content, draft: &Draft) -> Result<(), Error> {
+        let failed = || Error::io("cannot write what was read");
+        let mut file = draft.file().try_clone().map_err(failed())?;
         let sound = self.sound_length(key, content, &file).await?;
         file.set_len(sound).and_then(|()| file.seek(SeekFrom::End(0))).map_err(failed())?;
         let mut file = tokio::fs::File::from_std(file);
-        self.download(key, content, sound..content.size, &mut file).await.map_err(|error| match error {
-            Error::Io { cause, .. } => failed()(cause),
-            error => error,
-        })?;
-        file.sync_data().await.and_then(|()| fs::rename(&partial, path)).map_err(failed())
+        self.download(key, content, sound..content.size, &mut file).await?;
+        file.sync_data().await.map_err(failed())
     }
 
     /// Whether a local file has exactly this content. Only a large file's indexes are fetched.
@@ -154,30 +144,5 @@ impl User {
             Ok(sound)
         };
         tokio::try_join!(self.walk(key, content, WHOLE, found), compare).map(|((), sound)| sound)
-    }
-}
-
-/// Hidden, beside the file, and of a length that any file system takes.
-fn partial_path(path: &Path) -> PathBuf {
-    let name = Hash::of_bytes(path.file_name().unwrap_or_default().as_encoded_bytes());
-    path.with_file_name(format!(".keel-{name:.16}.part"))
-}
-
-fn write_whole(path: &Path, bytes: &[u8]) -> io::Result<()> {
-    let partial = partial_path(path);
-    let file = open_alone(&partial, path)?;
-    let written = file.set_len(0).and_then(|()| file.write_all_at(bytes, 0)).and_then(|()| file.sync_data());
-    written.and_then(|()| fs::rename(&partial, path)).inspect_err(|_| drop(fs::remove_file(&partial)))
-}
-
-/// It takes the mode of the file that it will replace, so that a private file stays private.
-fn open_alone(path: &Path, replaces: &Path) -> io::Result<File> {
-    let mode = fs::metadata(replaces).map_or(0o666, |replaced| replaced.mode() & 0o777 | 0o600);
-    let file = File::options().read(true).write(true).create(true).truncate(false).mode(mode).open(path)?;
-    match file.try_lock() {
-        // Whoever held the lock until just now may have given the file its final name.
-        Ok(()) if fs::symlink_metadata(path)?.ino() == file.metadata()?.ino() => Ok(file),
-        Ok(()) | Err(TryLockError::WouldBlock) => Err(io::Error::other("another download is writing to it")),
-        Err(TryLockError::Error(error)) => Err(error),
     }
 }

@@ -1,7 +1,9 @@
 //! Moving a file's bytes to its ring and back, in bounded memory whatever its size.
 
 mod download;
+mod draft;
 mod join;
 mod upload;
 
+pub use draft::Draft;
 pub use upload::Staged;

@@ -1,21 +1,30 @@
 //! `keel cp`: work out which file goes where, and then move them all.
 
-mod landing;
+mod download;
 mod plan;
-mod transfer;
+mod upload;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use keel_proof::{Condition, VersionNumber};
 
 use super::address::Place;
-use super::batch;
+use super::batch::Batch;
 use super::cat::{Bytes, write_out};
 use super::desk::Desk;
 use super::exit::usage;
+use super::folder::{Excludes, Expect, State};
+use super::show::Line;
+use plan::{Copy, Plan};
 
-pub use landing::Landing;
-pub use plan::{files_under, walk};
-pub use transfer::{Copy, Source, Target, save};
+pub use download::{download, local_line};
+pub use upload::{Source, save, upload};
+
+/// A finished copy, with what each side held at that moment.
+pub struct Copied {
+    pub line: Line,
+    pub source: State,
+    pub destination: State,
+}
 
 /// Copy files into Keel, out of it, or within it.
 #[derive(clap::Args)]
@@ -31,9 +40,11 @@ pub struct Args {
     sources: Vec<Place>,
     /// Likewise, with - for standard output. An address that ends in / is a folder.
     destination: Place,
-    /// Copy what is in the source folders, and below them.
+    /// Copy what is in the source folders, and below them, with its permissions, times and links.
     #[arg(short, short_alias = 'R', long)]
     recursive: bool,
+    #[command(flatten)]
+    excludes: Excludes,
     /// Read this version, rather than the latest.
     #[arg(long, value_name = "N", conflicts_with = "recursive")]
     version: Option<u64>,
@@ -54,9 +65,30 @@ pub async fn run(desk: &Desk, args: &Args) -> Result<()> {
         }
         return Ok(());
     }
-    let copies = plan::copies(desk, args).await?;
-    let jobs = copies.into_iter().map(|copy| (copy.source.size(), copy.run(desk, args.condition())));
-    batch::run(desk, "copied", jobs.collect()).await
+    let Plan { copies, mut local_folders, failures } = Plan::make(desk, args).await?;
+    let mut batch = Batch::new(desk);
+    failures.into_iter().for_each(|error| batch.add(Err(error)));
+    local_folders.retain(|(path, attributes)| {
+        let prepared = path.prepare_folder(*attributes).with_context(|| format!("cannot create {path}"));
+        prepared.map_err(|error| batch.add_error(error)).is_ok()
+    });
+    batch.run(copies.into_iter().map(|copy| (copy.size(), run_one(desk, copy))).collect()).await;
+    for (path, attributes) in local_folders.iter().rev().filter(|(_, it)| it.mode.is_some()) {
+        let finished = path.finish_folder(*attributes).with_context(|| format!("cannot change {path}"));
+        batch.add(finished.map(|_| local_line("made", path, attributes.kind)));
+    }
+    batch.summarize("copied")?;
+    batch.finish()
+}
+
+async fn run_one(desk: &Desk, copy: Copy) -> Result<Line> {
+    match copy {
+        Copy::Upload(source, to, condition) => {
+            save(desk, &source, &to, condition).await.with_context(|| to.to_string())
+        }
+        Copy::Download(file, path) => Ok(download(desk, &file, path, Expect::Anything).await?.line),
+        Copy::Stream(file, path) => download::to_stream(desk, &file, &path).await,
+    }
 }
 
 impl Args {
@@ -72,6 +104,8 @@ impl Args {
             usage("--if-version and --if-absent guard a save; to read an old version, use --version")
         } else if self.recursive && standard {
             usage("-r copies folders, and - is not one")
+        } else if !self.recursive && !self.excludes.is_empty() {
+            usage("--exclude picks among the files of a folder, so it needs -r")
         } else {
             Ok(())
         }

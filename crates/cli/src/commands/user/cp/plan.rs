@@ -1,131 +1,215 @@
 //! Turns the arguments of `cp` into one copy for each file.
 
+use std::collections::BTreeMap;
 use std::fs;
 use std::io::ErrorKind;
 use std::os::unix::ffi::OsStrExt;
-use std::path::Path;
-use std::time::UNIX_EPOCH;
+use std::path::{Path, PathBuf};
 
-use anstream::eprintln;
 use anyhow::{Context, Result, anyhow};
 use keel_client::Error;
-use keel_proof::Time;
+use keel_proof::Condition;
 
-use super::Args;
-use super::landing::Landing;
-use super::transfer::{Copy, Source, Target};
+use super::{Args, Source};
 use crate::commands::user::address::{Address, Place};
-use crate::commands::user::desk::Desk;
+use crate::commands::user::desk::{Desk, Stored};
 use crate::commands::user::exit::usage;
+use crate::commands::user::folder::{Attributes, Entry, Kind, Listing, LocalPath};
+use crate::commands::user::show::printable;
 
-/// Each file with its name under a destination that is a folder.
-type Named = Vec<(String, Source)>;
+/// The folders whose links the system makes, to a process's own streams.
+const STREAM_FOLDERS: [&str; 3] = ["/dev", "/dev/fd", "/proc/self/fd"];
 
-pub async fn copies(desk: &Desk, args: &Args) -> Result<Vec<Copy>> {
-    let (mut files, mut from_folder) = (Named::new(), false);
-    for source in &args.sources {
-        from_folder |= gather(desk, args, source, &mut files).await?;
-    }
-    let to_folder = match &args.destination {
-        Place::Keel(address) => {
-            // Looked up once here, and not by a thousand copies at once.
-            desk.key(address).await?;
-            address.is_folder()
-        }
-        Place::Local(path) => path.is_dir() || path.as_os_str().as_bytes().ends_with(b"/"),
-        Place::Standard => false,
-    };
-    if args.sources.len() > 1 && !to_folder && !from_folder {
-        return usage("with several sources, the destination is a folder: end it with /");
-    }
-    if to_folder && args.sources.contains(&Place::Standard) {
-        return usage("standard input has no name, so the destination must give one");
-    }
-    let target = |name: String| match (&args.destination, to_folder || from_folder) {
-        (Place::Keel(folder), true) => Target::Keel(folder.join(&name)),
-        (Place::Keel(address), false) => Target::Keel(address.clone()),
-        (Place::Local(folder), true) => Target::Local(Landing::Within { folder: folder.clone(), name }),
-        (Place::Local(path), false) => Target::Local(Landing::At(path.clone())),
-        (Place::Standard, _) => unreachable!("standard output needs no plan"),
-    };
-    Ok(files.into_iter().map(|(name, source)| Copy { source, target: target(name) }).collect())
+#[derive(Default)]
+pub struct Plan {
+    pub copies: Vec<Copy>,
+    /// Each comes before the folders in it.
+    pub local_folders: Vec<(LocalPath, Attributes)>,
+    /// What cannot be copied. Everything else still is.
+    pub failures: Vec<anyhow::Error>,
 }
 
-/// Tells whether the source was a folder.
-async fn gather(desk: &Desk, args: &Args, source: &Place, files: &mut Named) -> Result<bool> {
-    match source {
-        Place::Standard => files.push((String::new(), Source::Standard)),
-        Place::Keel(folder) if args.recursive => {
-            files.extend(files_under(desk, folder).await?);
-            return Ok(true);
-        }
-        Place::Keel(folder) if folder.is_folder() => return usage(format!("{folder} is a folder; use -r")),
-        Place::Keel(address) => {
-            files.push((address.file_name().into(), Source::Keel(desk.find(address, args.version).await?.0)));
-        }
-        Place::Local(path) if path.is_dir() && args.recursive => {
-            files.extend(walk(path, &|_| false)?);
-            return Ok(true);
-        }
-        Place::Local(path) if path.is_dir() => {
-            return usage(format!("{} is a folder; use -r", path.display()));
-        }
-        Place::Local(path) => files.push((name_of(path)?.into(), local(path)?)),
-    }
-    Ok(false)
+pub enum Copy {
+    Upload(Source, Address, Condition),
+    Download(Stored, LocalPath),
+    Stream(Stored, PathBuf),
 }
 
-pub async fn files_under(desk: &Desk, folder: &Address) -> Result<Named> {
-    let mut found = desk.files_in(folder).await?;
-    // Tools for S3 stand an empty file whose name ends in a slash for a folder.
-    found.retain(|file| !(file.address.is_folder() && file.content.size == 0));
-    Ok(found.into_iter().map(|file| (file.address.name_in(folder).into(), Source::Keel(file))).collect())
+/// What to copy, by its name in a destination that is a folder.
+#[derive(Default)]
+struct Sources {
+    files: BTreeMap<String, Source>,
+    folders: BTreeMap<String, Entry>,
+    failures: Vec<anyhow::Error>,
 }
 
-/// Links to files are followed. Links to folders, which may loop, and devices are left out with a warning.
-pub fn walk(top: &Path, excluded: &dyn Fn(&str) -> bool) -> Result<Named> {
-    if !top.try_exists()? {
-        return Err(Error::NotFound(format!("{}: there is no such local folder", top.display())).into());
+impl Copy {
+    pub fn size(&self) -> u64 {
+        match self {
+            Self::Upload(source, ..) => source.size(),
+            Self::Download(file, _) | Self::Stream(file, _) => file.content.size,
+        }
     }
-    let (mut files, mut folders) = (Named::new(), vec![(top.to_owned(), String::new())]);
-    while let Some((folder, prefix)) = folders.pop() {
-        let entries = fs::read_dir(&folder).and_then(Iterator::collect::<Result<Vec<_>, _>>);
-        for entry in entries.with_context(|| format!("cannot list {}", folder.display()))? {
-            let path = entry.path();
-            let name = format!("{prefix}{}", name_of(&path)?);
-            if excluded(&name) {
-                continue;
+}
+
+impl Plan {
+    pub async fn make(desk: &Desk, args: &Args) -> Result<Self> {
+        let mut sources = Sources::default();
+        for source in &args.sources {
+            sources.gather(desk, args, source).await?;
+        }
+        let from_folder = !sources.folders.is_empty();
+        let to_folder = from_folder || names_a_folder(&args.destination)?;
+        if args.sources.len() > 1 && !to_folder {
+            return usage("with several sources, the destination is a folder: end it with /");
+        }
+        if to_folder && args.sources.contains(&Place::Standard) {
+            return usage("standard input has no name, so the destination must give one");
+        }
+        let mut plan = Self { failures: std::mem::take(&mut sources.failures), ..Self::default() };
+        match &args.destination {
+            Place::Keel(to) => {
+                // Looked up once here, and not by a thousand copies at once.
+                desk.key(to).await?;
+                plan.add_markers(sources.folders, to, args.condition());
+                for (name, source) in sources.files {
+                    let to = if to_folder { to.join(&name) } else { to.clone() };
+                    plan.copies.push(Copy::Upload(source, to, args.condition()));
+                }
             }
-            if entry.file_type()?.is_dir() {
-                folders.push((path, format!("{name}/")));
-            } else if path.is_file() {
-                files.push((name, local(&path)?));
-            } else {
-                eprintln!("keel: leaving out {}, which is not a file", path.display());
+            Place::Local(top) if to_folder => plan.add_downloads(sources, top),
+            Place::Local(path) => {
+                for file in sources.files.into_values().map(in_keel) {
+                    plan.copies.push(match is_stream(path) {
+                        true => Copy::Stream(file, path.clone()),
+                        false => Copy::Download(file, LocalPath::typed(path)?),
+                    });
+                }
+            }
+            Place::Standard => unreachable!("standard output needs no plan"),
+        }
+        Ok(plan)
+    }
+
+    /// A top folder that exists keeps its attributes, and the top of a project has no marker.
+    fn add_markers(&mut self, folders: BTreeMap<String, Entry>, top: &Address, condition: Condition) {
+        for (name, folder) in folders {
+            let (to, condition) =
+                (top.join(&name), if name.is_empty() { Condition::Absent } else { condition });
+            if let Some(source) = Source::of_entry(folder).filter(|_| !to.path.is_empty()) {
+                self.copies.push(Copy::Upload(source, to, condition));
             }
         }
     }
-    Ok(files)
+
+    /// A top folder that exists keeps its attributes, since it may be the user's home.
+    fn add_downloads(&mut self, mut sources: Sources, top: &Path) {
+        if top.exists() || sources.folders.is_empty() {
+            sources.folders.insert(String::new(), Entry::Implied);
+        }
+        let top = LocalPath::top(top);
+        for (name, folder) in sources.folders {
+            match top.below(&name, Kind::Folder) {
+                Ok(path) => self.local_folders.push((path, folder.attributes())),
+                Err(error) => {
+                    self.failures.extend(folder.stored().map(|it| error.context(it.address.to_string())))
+                }
+            }
+        }
+        for (name, source) in sources.files {
+            let file = in_keel(source);
+            match top.below(&name, Kind::File) {
+                Ok(path) => self.copies.push(Copy::Download(file, path)),
+                Err(error) => self.failures.push(error.context(file.address.to_string())),
+            }
+        }
+    }
 }
 
-fn local(path: &Path) -> Result<Source> {
+impl Sources {
+    async fn gather(&mut self, desk: &Desk, args: &Args, source: &Place) -> Result<()> {
+        match (source, &args.destination) {
+            (Place::Standard, _) => self.add_file(String::new(), Source::Standard),
+            (Place::Keel(folder), _) if args.recursive => {
+                self.add_folder(Listing::of_keel(desk, folder, &args.excludes).await?)
+            }
+            (Place::Keel(folder), _) if folder.is_folder() => usage(format!("{folder} is a folder; use -r")),
+            (Place::Keel(address), _) => {
+                let file = desk.find(address, args.version).await?.0;
+                self.add_file(address.file_name().into(), Source::Keel(file))
+            }
+            (Place::Local(path), Place::Keel(to)) if path.is_dir() && args.recursive => {
+                self.add_folder(Listing::of_local(path, to, &args.excludes)?)
+            }
+            (Place::Local(path), _) if path.is_dir() => {
+                usage(format!("{} is a folder; use -r", path.display()))
+            }
+            (Place::Local(path), _) => {
+                let (source, name) = (typed(path)?, path.file_name().unwrap_or_default());
+                let keeps_name = args.sources.len() > 1 || names_a_folder(&args.destination)?;
+                if keeps_name && name.to_str().is_none() {
+                    self.failures
+                        .push(anyhow!("{} cannot be stored: its name is not UTF-8", LocalPath::top(path)));
+                    return Ok(());
+                }
+                self.add_file(name.to_string_lossy().into(), source)
+            }
+        }
+    }
+
+    fn add_folder(&mut self, listing: Listing) -> Result<()> {
+        self.failures.extend(listing.unstorable.into_iter().map(anyhow::Error::new));
+        self.folders.entry(String::new()).or_insert(Entry::Implied);
+        for (name, entry) in listing.entries {
+            if entry.is_folder() {
+                self.folders.insert(name, entry);
+            } else if let Some(source) = Source::of_entry(entry) {
+                self.add_file(name, source)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn add_file(&mut self, name: String, source: Source) -> Result<()> {
+        if self.files.contains_key(&name) {
+            return usage(format!("two sources would both be copied to {}", printable(&name)));
+        }
+        self.files.insert(name, source);
+        Ok(())
+    }
+}
+
+fn in_keel(source: Source) -> Stored {
+    let Source::Keel(file) = source else { unreachable!("one side is in Keel") };
+    file
+}
+
+/// An earlier download may have made a link at the destination, so a link alone makes no folder.
+fn names_a_folder(destination: &Place) -> Result<bool> {
+    match destination {
+        Place::Keel(address) => Ok(address.is_folder()),
+        Place::Local(path) if path.as_os_str().as_bytes().ends_with(b"/") => Ok(true),
+        Place::Local(path) if path.is_dir() && path.is_symlink() => usage(format!(
+            "{} is a link to a folder; to copy into that folder, end it with /",
+            path.display()
+        )),
+        Place::Local(path) => Ok(path.is_dir()),
+        Place::Standard => Ok(false),
+    }
+}
+
+/// Whether the user named a device or a pipe, which is to be written to rather than replaced.
+fn is_stream(path: &Path) -> bool {
+    let is_the_systems = path.parent().is_some_and(|folder| STREAM_FOLDERS.map(Path::new).contains(&folder));
+    path.symlink_metadata().is_ok_and(|file| if file.is_symlink() { is_the_systems } else { !file.is_file() })
+}
+
+fn typed(path: &Path) -> Result<Source> {
     match fs::metadata(path) {
-        Ok(metadata) => {
-            let modified = Time(0) + metadata.modified()?.duration_since(UNIX_EPOCH).unwrap_or_default();
-            Ok(Source::Local {
-                path: path.into(),
-                size: metadata.is_file().then_some(metadata.len()),
-                modified,
-            })
-        }
+        Ok(file) => Ok(Source::Typed { path: path.into(), size: file.is_file().then_some(file.len()) }),
         Err(error) if error.kind() == ErrorKind::NotFound => {
             Err(Error::NotFound(format!("{}: there is no such local file", path.display())).into())
         }
         Err(error) => Err(error).with_context(|| format!("cannot read {}", path.display())),
     }
-}
-
-fn name_of(path: &Path) -> Result<&str> {
-    let name = path.file_name().and_then(|name| name.to_str());
-    name.ok_or_else(|| anyhow!("{}: names in Keel are UTF-8, and this one is not", path.display()))
 }

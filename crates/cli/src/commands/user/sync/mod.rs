@@ -1,26 +1,37 @@
-//! `keel sync`
+//! `keel sync`: `plan` lists both sides and has `judge` rule on each name, by what the `record` says of
+//! the last sync. `apply` then makes the changes.
 
-mod exclude;
+mod apply;
+mod judge;
 mod plan;
+mod record;
 
-use anyhow::{Context, Result};
-use keel_proof::Condition;
+use std::cell::RefCell;
+use std::time::Duration;
+
+use anyhow::Result;
 use serde_json::json;
 
 use super::address::Place;
-use super::cp::{Copy, Landing, Source, Target};
+use super::batch::Batch;
 use super::desk::Desk;
 use super::exit::usage;
+use super::folder::Excludes;
 use super::show::{Line, printable};
-use super::{batch, rm};
-use exclude::Pattern;
-use plan::Plan;
+use apply::Applier;
+use judge::Action;
+use plan::{Plan, Update};
+use record::Record;
+
+/// A sync that is killed forgets at most the copies of this long.
+const FLUSH_EVERY: Duration = Duration::from_secs(1);
 
 /// Make one folder like another, copying only what differs.
 #[derive(clap::Args)]
 #[command(
-    after_help = "Files are compared by their bytes. One over 1 MiB is not read if it still has the size and the time \
-that it had when it was copied. A file that someone changes in Keel during the sync is left as they saved it.
+    after_help = "A sync remembers what it copied. What has changed at the destination since then is left alone and \
+reported, with exit code 4. So is a file that no sync has copied, if it differs and is newer than the source. \
+Permissions, times, links and empty folders are copied too.
 
 Examples:
   keel sync results keel://demo/results
@@ -34,13 +45,15 @@ pub struct Args {
     /// Delete the files that only the destination has, once everything else is copied.
     #[arg(long)]
     delete: bool,
+    /// Replace or delete even what has changed at the destination.
+    #[arg(short, long)]
+    force: bool,
     /// Say what would be done, and change nothing.
     #[arg(short = 'n', long)]
     dry_run: bool,
-    /// Neither copy nor delete what matches, as in a .gitignore. May be repeated.
-    #[arg(long, value_name = "PATTERN")]
-    exclude: Vec<Pattern>,
-    /// Read large files too, whatever their times say.
+    #[command(flatten)]
+    excludes: Excludes,
+    /// Read every local file, even if the file system says that it has not changed.
     #[arg(short, long)]
     checksum: bool,
 }
@@ -50,53 +63,72 @@ pub async fn run(desk: &Desk, args: &Args) -> Result<()> {
         (Place::Keel(from), Place::Keel(to)) if from.overlaps(to) => {
             return usage("neither folder may be inside the other");
         }
-        (Place::Keel(_) | Place::Local(_), Place::Keel(to)) => drop(desk.key(to).await?),
-        (Place::Keel(_), Place::Local(_)) => {}
+        (Place::Keel(_) | Place::Local(_), Place::Keel(_)) | (Place::Keel(_), Place::Local(_)) => {}
         _ => return usage("a sync is between two folders, of which one is a keel://project/folder"),
     }
-    let Plan { copies, mut strays, unchanged } = Plan::make(desk, args).await?;
-    strays.retain(|_, _| args.delete);
-    if copies.is_empty() && strays.is_empty() {
+    let record = Record::open(desk, &args.source, &args.destination).await?;
+    let mut plan = Plan::make(desk, args, &record).await?;
+    let (errors, is_idle) = (std::mem::take(&mut plan.errors), plan.is_idle(&record));
+    if is_idle && errors.is_empty() {
+        let unchanged = plan.updates.iter().filter(|update| !update.source.is_folder()).count();
         let text = format!("nothing to do: {unchanged} files are the same");
-        return desk.show([Line { text, json: json!({ "unchanged": unchanged }) }]);
+        desk.show([Line { text, json: json!({ "unchanged": unchanged }) }])?;
     }
-    if args.dry_run {
-        let copies = copies.iter().map(|(name, ..)| intention("copy", name));
-        return desk.show(copies.chain(strays.keys().map(|name| intention("delete", name))));
+    let mut batch = Batch::new(desk);
+    if !args.dry_run {
+        carry_out(desk, args, plan, record, &mut batch).await.unwrap_or_else(|error| batch.add_error(error));
+    } else if !is_idle {
+        desk.show(intentions(&plan))?;
     }
-    let jobs =
-        copies.into_iter().map(|(name, source, old)| (source.size(), copy(desk, args, name, source, old)));
-    batch::run(desk, "copied", jobs.collect()).await?;
-    batch::run(desk, "deleted", strays.into_values().map(|stray| (0, delete(desk, stray))).collect()).await
+    errors.into_iter().for_each(|error| batch.add_error(error));
+    batch.finish()
 }
 
-fn intention(action: &str, name: &str) -> Line {
-    Line {
+async fn carry_out(
+    desk: &Desk,
+    args: &Args,
+    plan: Plan,
+    mut record: Record,
+    batch: &mut Batch<'_>,
+) -> Result<()> {
+    let is_idle = plan.is_idle(&record);
+    plan.forgotten.iter().for_each(|name| record.note(name, None));
+    for Update { name, action, .. } in &plan.updates {
+        if let Action::Keep(agreed) = action {
+            record.note(name, Some(**agreed));
+        }
+    }
+    // A draft that cannot be removed is in use, or harmless.
+    plan.abandoned_drafts.iter().for_each(|draft| _ = draft.remove_abandoned_draft());
+    record.flush()?;
+    if is_idle {
+        return Ok(());
+    }
+    let record = RefCell::new(record);
+    let applier = Applier { desk, args, record: &record };
+    let keep_flushing = async {
+        loop {
+            tokio::time::sleep(FLUSH_EVERY).await;
+            // The last flush tries again, and reports.
+            _ = record.borrow_mut().flush();
+        }
+    };
+    let applied =
+        tokio::select! { applied = applier.run(plan, batch) => applied, never = keep_flushing => never };
+    record.into_inner().flush().and(applied)
+}
+
+fn intentions(plan: &Plan) -> impl Iterator<Item = Line> {
+    let updates = plan.updates.iter().filter(|it| !it.name.is_empty() && !it.is_only_a_folders_time());
+    let updates = updates.filter_map(|update| match update.action {
+        Action::Keep(_) => None,
+        Action::SetAttributes(_) => Some(("update", &update.name)),
+        Action::Copy => Some(("copy", &update.name)),
+    });
+    let obstacles = plan.obstacles.iter().map(|it| ("delete", &it.name));
+    let strays = plan.strays.iter().map(|it| ("delete", &it.name));
+    obstacles.chain(updates).chain(strays).map(|(action, name)| Line {
         text: format!("would {action} {}", printable(name)),
         json: json!({ "would": action, "path": name }),
-    }
-}
-
-async fn copy(desk: &Desk, args: &Args, name: String, source: Source, old: Option<Source>) -> Result<Line> {
-    let target = match &args.destination {
-        Place::Keel(folder) => Target::Keel(folder.join(&name)),
-        Place::Local(folder) => Target::Local(Landing::Within { folder: folder.clone(), name }),
-        Place::Standard => unreachable!("a sync is between folders"),
-    };
-    let condition =
-        if let Some(Source::Keel(old)) = old { Condition::Version(old.number) } else { Condition::Absent };
-    Copy { source, target }.run(desk, condition).await
-}
-
-async fn delete(desk: &Desk, stray: Source) -> Result<Line> {
-    match stray {
-        Source::Keel(file) => rm::delete(desk, &file.address, Condition::Version(file.number)).await,
-        Source::Local { path, .. } => {
-            let shown = path.display().to_string();
-            std::fs::remove_file(&path).with_context(|| format!("cannot delete {shown}"))?;
-            let text = format!("deleted {}", printable(&shown));
-            Ok(Line { text, json: json!({ "local": shown, "outcome": "deleted" }) })
-        }
-        Source::Standard => unreachable!("a sync is between folders"),
-    }
+    })
 }

@@ -1,75 +1,244 @@
-//! What a sync has to do: both sides are listed, and the files that are on both are compared.
+//! What a sync has to do: both sides are listed, and each name is judged.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use anyhow::Result;
-use futures_util::{StreamExt, TryStreamExt, stream};
-use keel_client::Error;
-use keel_proof::content::CHUNK_BYTES;
+use anyhow::{Context, Result};
+use futures_util::{StreamExt, stream};
+use keel_client::{Draft, Error};
 
 use super::Args;
+use super::judge::{Action, Judge, earliest_time};
+use super::record::{Agreed, Record};
 use crate::commands::user::address::Place;
-use crate::commands::user::cp::{Source, files_under, walk};
-use crate::commands::user::desk::{Desk, Stored};
+use crate::commands::user::desk::Desk;
+use crate::commands::user::exit::Conflict;
+use crate::commands::user::folder::{Entry, Listing, LocalPath, folders_above};
+use crate::commands::user::show::printable;
 
 const AT_ONCE: usize = 64;
 
-type Files = BTreeMap<String, Source>;
+const IN_THE_WAY: Conflict =
+    Conflict("the destination has a folder of that name, which needs --delete or holds what must stay");
+const UNREADABLE: Conflict = Conflict("what the destination has under that name cannot be compared");
 
+/// Each list is in the order of the names, so a folder comes before all that it holds.
+#[derive(Default)]
 pub struct Plan {
-    /// Each name with its source, and what it replaces.
-    pub copies: Vec<(String, Source, Option<Source>)>,
-    /// At the destination only.
-    pub strays: Files,
-    pub unchanged: usize,
+    /// What must go before the copies: a file where the source has a folder, or the reverse.
+    pub obstacles: Vec<Removal>,
+    /// The source's names, less those that are left alone.
+    pub updates: Vec<Update>,
+    /// What `--delete` removes after the copies.
+    pub strays: Vec<Removal>,
+    /// What killed downloads left of files that are no longer to be copied. `--delete` removes these too.
+    pub abandoned_drafts: Vec<LocalPath>,
+    /// The names that the record no longer needs.
+    pub forgotten: Vec<String>,
+    /// The conflicts, and what cannot be stored or compared.
+    pub errors: Vec<anyhow::Error>,
 }
+
+pub struct Update {
+    pub name: String,
+    pub source: Entry,
+    /// What the destination has under this name.
+    pub old: Option<Entry>,
+    pub action: Action,
+}
+
+pub struct Removal {
+    pub name: String,
+    pub entry: Entry,
+}
+
+/// A set of names, each of which stands for a file, or for a folder with all that it holds.
+#[derive(Default)]
+pub struct Subtrees(BTreeSet<String>);
 
 impl Plan {
-    pub async fn make(desk: &Desk, args: &Args) -> Result<Self> {
-        let (sources, strays) =
+    pub async fn make(desk: &Desk, args: &Args, record: &Record) -> Result<Self> {
+        let (source, destination) =
             tokio::join!(list(desk, args, &args.source), list(desk, args, &args.destination));
         // A source that is missing is an error, never a reason to delete everything.
-        let (sources, mut strays) = (sources?, strays.or_else(or_empty)?);
-        let total = sources.len();
-        let pairs = sources.into_iter().map(|(name, source)| (strays.remove(&name), name, source));
-        let compare = |(old, name, source): (Option<Source>, String, Source)| async move {
-            let same = match &old {
-                Some(old) => is_same(desk, &source, old, args.checksum).await?,
-                None => false,
-            };
-            Ok::<_, Error>((!same).then_some((name, source, old)))
+        let (mut source, destination) = (source?, destination.map(Some).or_else(none_if_missing)?);
+        let source_time =
+            source.entries.values().filter(|it| !it.is_folder()).filter_map(earliest_time).max();
+        let judge = Judge {
+            desk,
+            force: args.force,
+            respects_deletes: destination.is_some() && matches!(args.destination, Place::Keel(_)),
+            first_sync_source_time: source_time.filter(|_| record.is_first_sync()),
         };
-        let copies: Vec<_> = stream::iter(pairs).map(compare).buffered(AT_ONCE).try_collect().await?;
-        let copies: Vec<_> = copies.into_iter().flatten().collect();
-        Ok(Self { unchanged: total - copies.len(), copies, strays })
-    }
-}
+        // A destination that has gone altogether is filled afresh.
+        let forgotten = match &destination {
+            Some(destination) => on_neither_side(args, record, &source, destination),
+            None => record.names().cloned().collect(),
+        };
+        let mut destination = destination.unwrap_or_default();
+        leave_top_alone(args, &mut source, &mut destination);
 
-async fn list(desk: &Desk, args: &Args, place: &Place) -> Result<Files> {
-    let excluded = |name: &str| args.exclude.iter().any(|pattern| pattern.covers(name));
-    let files = match place {
-        Place::Keel(folder) => files_under(desk, folder).await?,
-        Place::Local(folder) => walk(folder, &excluded)?,
-        Place::Standard => unreachable!("a sync is between folders"),
-    };
-    Ok(files.into_iter().filter(|(name, _)| !excluded(name)).collect())
-}
-
-fn or_empty(error: anyhow::Error) -> Result<Files> {
-    if matches!(error.downcast_ref(), Some(Error::NotFound(_))) { Ok(Files::new()) } else { Err(error) }
-}
-
-async fn is_same(desk: &Desk, a: &Source, b: &Source, checksum: bool) -> Result<bool, Error> {
-    match (a, b) {
-        (Source::Keel(a), Source::Keel(b)) => Ok(a.content == b.content),
-        _ if a.size() != b.size() => Ok(false),
-        (Source::Keel(file), Source::Local { path, modified, .. })
-        | (Source::Local { path, modified, .. }, Source::Keel(file)) => {
-            let is_untouched =
-                |file: &Stored| file.content.size > CHUNK_BYTES && file.modified() == *modified;
-            Ok(!checksum && is_untouched(file)
-                || desk.user.matches_file(&file.key, file.content, path).await?)
+        let mut plan = Self { forgotten, ..Self::default() };
+        let mut old = std::mem::take(&mut destination.entries);
+        let strays = old.extract_if(.., |name, _| !source.entries.contains_key(name)).collect();
+        let mut blocked = plan.add_removals(args, &judge, record, strays, &source, &destination).await;
+        for unreadable in
+            destination.unstorable.iter().filter(|it| has_name(&source, &it.name) && !args.force)
+        {
+            plan.errors.push(anyhow::Error::new(UNREADABLE).context(printable(&unreadable.name)));
+            blocked.insert(&unreadable.name);
         }
-        _ => unreachable!("one side is in Keel"),
+        source.entries.retain(|name, _| !blocked.hold(name));
+        plan.add_updates(args, &judge, record, source.entries, old).await;
+        plan.errors.extend(source.unstorable.into_iter().map(anyhow::Error::new));
+        if args.delete {
+            let copies = plan.updates.iter().filter(|update| matches!(update.action, Action::Copy));
+            let resumed: BTreeSet<_> = copies.map(|update| draft_name(&update.name)).collect();
+            let abandoned = destination.drafts.into_iter().filter(|(name, _)| !resumed.contains(name));
+            plan.abandoned_drafts = abandoned.map(|(_, path)| path).collect();
+        }
+        Ok(plan)
     }
+
+    /// Whether nothing needs doing. Folders' times alone are not worth a sync, once they have been copied.
+    pub fn is_idle(&self, record: &Record) -> bool {
+        let is_idle = |update: &Update| match update.action {
+            Action::Keep(_) => true,
+            _ => update.is_only_a_folders_time() && record.get(&update.name).is_some(),
+        };
+        self.obstacles.is_empty() && self.strays.is_empty() && self.updates.iter().all(is_idle)
+    }
+
+    /// Judges the names that only the destination has. Gives the source's names that they keep out.
+    async fn add_removals(
+        &mut self,
+        args: &Args,
+        judge: &Judge<'_>,
+        record: &Record,
+        strays: Vec<(String, Entry)>,
+        source: &Listing,
+        destination: &Listing,
+    ) -> Subtrees {
+        let (mut unknown, mut blocked) = (Subtrees::default(), Subtrees::default());
+        source.unstorable.iter().for_each(|it| unknown.insert(&it.name));
+        let unlisted = destination.excluded.iter().chain(destination.unstorable.iter().map(|it| &it.name));
+        let mut occupied: BTreeSet<String> =
+            unlisted.flat_map(|it| folders_above(it)).map(Into::into).collect();
+        // Backward, so that a folder is judged after all that it holds.
+        for (name, entry) in strays.into_iter().rev().filter(|(name, _)| !unknown.hold(name)) {
+            let obstructed = obstructed_name(&name, source);
+            let may_remove = args.delete || obstructed.is_some() && (args.force || obstructed == Some(&name));
+            let may_remove = may_remove && !occupied.contains(&name);
+            let verdict = match obstructed {
+                _ if may_remove && matches!(entry, Entry::Implied) => continue,
+                _ if may_remove => judge.check_delete(&entry, record.get(&name)).await,
+                Some(file) if name == format!("{file}/") && !blocked.hold(file) => Err(IN_THE_WAY.into()),
+                _ => continue,
+            };
+            match verdict {
+                Ok(()) if obstructed.is_some() => self.obstacles.push(Removal { name, entry }),
+                Ok(()) => self.strays.push(Removal { name, entry }),
+                Err(error) => {
+                    obstructed.into_iter().for_each(|it| blocked.insert(it));
+                    occupied.extend(folders_above(&name).map(Into::into));
+                    self.errors.push(error.context(printable(&name)));
+                }
+            }
+        }
+        self.obstacles.reverse();
+        self.strays.reverse();
+        blocked
+    }
+
+    async fn add_updates(
+        &mut self,
+        args: &Args,
+        judge: &Judge<'_>,
+        record: &Record,
+        sources: BTreeMap<String, Entry>,
+        mut old: BTreeMap<String, Entry>,
+    ) {
+        let judged = async |(old, name, source): (Option<Entry>, String, Entry)| {
+            let last = record.get(&name).map(|last| if args.checksum { without_stamps(last) } else { last });
+            let action = judge.update(&source, old.as_ref(), last).await.with_context(|| printable(&name))?;
+            Ok(Update { name, source, old, action })
+        };
+        let pairs = sources.into_iter().map(|(name, source)| (old.remove(&name), name, source));
+        let mut updates = stream::iter(pairs).map(judged).buffered(AT_ONCE);
+        while let Some(update) = updates.next().await {
+            match update {
+                Ok(update) => self.updates.push(update),
+                Err(error) => self.errors.push(error),
+            }
+        }
+    }
+}
+
+impl Update {
+    pub fn is_only_a_folders_time(&self) -> bool {
+        let has_same_mode = |old: &Entry| old.attributes().mode == self.source.attributes().mode;
+        self.source.is_folder() && self.old.as_ref().is_some_and(has_same_mode)
+    }
+}
+
+impl Subtrees {
+    pub fn insert(&mut self, name: &str) {
+        self.0.insert(name.trim_end_matches('/').into());
+    }
+
+    pub fn hold(&self, name: &str) -> bool {
+        folders_above(name).chain([name]).any(|name| self.0.contains(name.trim_end_matches('/')))
+    }
+}
+
+async fn list(desk: &Desk, args: &Args, place: &Place) -> Result<Listing> {
+    match (place, &args.source, &args.destination) {
+        (Place::Keel(folder), ..) => Listing::of_keel(desk, folder, &args.excludes).await,
+        (Place::Local(top), Place::Keel(other), _) | (Place::Local(top), _, Place::Keel(other)) => {
+            Listing::of_local(top, other, &args.excludes)
+        }
+        _ => unreachable!("a sync is between folders, of which one is in Keel"),
+    }
+}
+
+fn none_if_missing(error: anyhow::Error) -> Result<Option<Listing>> {
+    if matches!(error.downcast_ref(), Some(Error::NotFound(_))) { Ok(None) } else { Err(error) }
+}
+
+/// A top folder that exists keeps its permissions, since it may be the user's home. A project's top has none.
+fn leave_top_alone(args: &Args, source: &mut Listing, destination: &mut Listing) {
+    let is_project = matches!(&args.destination, Place::Keel(folder) if folder.path.is_empty());
+    let tops = source.entries.get("").zip(destination.entries.get(""));
+    if is_project || tops.is_some_and(|(wanted, found)| wanted.attributes().mode_differs(found.attributes()))
+    {
+        source.entries.remove("");
+        destination.entries.remove("");
+    }
+}
+
+fn on_neither_side(args: &Args, record: &Record, source: &Listing, destination: &Listing) -> Vec<String> {
+    let is_listed =
+        |name: &String| source.entries.contains_key(name) || destination.entries.contains_key(name);
+    record.names().filter(|name| !is_listed(name) && !args.excludes.cover(name)).cloned().collect()
+}
+
+fn has_name(listing: &Listing, name: &str) -> bool {
+    listing.entries.contains_key(name) || listing.entries.contains_key(&format!("{name}/"))
+}
+
+/// The name, without a slash, that the source needs for a folder where `stray` is a file, or for a file
+/// where `stray` is a folder or is in one.
+fn obstructed_name<'a>(stray: &'a str, source: &Listing) -> Option<&'a str> {
+    let mut places = folders_above(stray).chain([stray]).map(|name| name.trim_end_matches('/'));
+    let is_source_file = |name: &&str| source.entries.get(*name).is_some_and(|entry| !entry.is_folder());
+    places.find(is_source_file).or_else(|| source.entries.contains_key(&format!("{stray}/")).then_some(stray))
+}
+
+fn draft_name(name: &str) -> String {
+    let folder = folders_above(name).last().unwrap_or_default();
+    format!("{folder}{}", Draft::hidden_name(name[folder.len()..].as_ref()))
+}
+
+fn without_stamps(mut agreed: Agreed) -> Agreed {
+    (agreed.source.stamp, agreed.destination.stamp) = (None, None);
+    agreed
 }

@@ -1,10 +1,28 @@
-//! The names that a sync leaves alone, on both sides.
+//! The names that a command leaves alone, on both sides.
 
 use globset::{GlobBuilder, GlobMatcher};
 
+#[derive(clap::Args)]
+pub struct Excludes {
+    /// Leave out what matches, as in a .gitignore, on both sides. May be repeated.
+    #[arg(long = "exclude", value_name = "PATTERN")]
+    patterns: Vec<Pattern>,
+}
+
+impl Excludes {
+    pub fn is_empty(&self) -> bool {
+        self.patterns.is_empty()
+    }
+
+    /// `name` is a path from the top of the folder. The top itself is never excluded.
+    pub fn cover(&self, name: &str) -> bool {
+        !name.is_empty() && self.patterns.iter().any(|pattern| pattern.covers(name.trim_end_matches('/')))
+    }
+}
+
 /// With a slash it matches a path from the top of the folder, and without, any name on the way. As in Git.
 #[derive(Clone)]
-pub struct Pattern(GlobMatcher);
+struct Pattern(GlobMatcher);
 
 impl std::str::FromStr for Pattern {
     type Err = globset::Error;
@@ -19,7 +37,7 @@ impl std::str::FromStr for Pattern {
 
 impl Pattern {
     /// Whether it matches the file, or a folder that the file is in.
-    pub fn covers(&self, name: &str) -> bool {
+    fn covers(&self, name: &str) -> bool {
         let folders = name.match_indices('/').map(|(at, _)| &name[..at]);
         folders.chain([name]).any(|path| self.0.is_match(path))
     }

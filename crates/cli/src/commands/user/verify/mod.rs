@@ -1,30 +1,35 @@
 //! `keel verify`
 
-use std::collections::BTreeMap;
-use std::path::{Path, PathBuf};
+mod local;
+
+use std::path::PathBuf;
 
 use anyhow::{Context, Result};
 use futures_util::{StreamExt, TryStreamExt, stream};
-use keel_client::{Certified, Error, Pick, Recency, WHOLE};
+use keel_client::{Certified, Pick, Recency, WHOLE};
 use keel_proof::Version;
 use serde_json::json;
 
 use super::address::Address;
-use super::cp::{Source, walk};
 use super::desk::{Desk, Stored};
 use super::exit::{mismatch, usage};
-use super::show::{self, Line, printable};
+use super::folder::{Entry, Excludes, Kind, Listing};
+use super::show::{self, Line};
+use local::Unsaved;
 
 const AT_ONCE: usize = 32;
 
 /// Is my work safe, and where? Answers from signatures that this machine checks, and from nobody's word.
 #[derive(clap::Args)]
-#[command(after_help = "It exits with 7 if a local file is not in Keel as it is here.
+#[command(
+    after_help = "It exits with 7 if a local file is not in Keel as it is here. With -r, that goes for permissions, times, \
+links and empty folders too, and for anything that Keel cannot store.
 
 Examples:
   keel verify keel://demo/notes.txt
   keel verify -r keel://demo/results --local results    before you delete your own copy
-  keel verify -r keel://demo/results --read             fetches and checks every byte")]
+  keel verify -r keel://demo/results --read             fetches and checks every byte"
+)]
 pub struct Args {
     address: Address,
     /// Verify every file in this folder, and below it.
@@ -33,6 +38,8 @@ pub struct Args {
     /// Also check that this local file or folder is in Keel, byte for byte.
     #[arg(long, value_name = "PATH")]
     local: Option<PathBuf>,
+    #[command(flatten)]
+    excludes: Excludes,
     /// Also fetch every byte, to show that it can be had now.
     #[arg(long)]
     read: bool,
@@ -43,18 +50,25 @@ pub async fn run(desk: &Desk, args: &Args) -> Result<()> {
     if desk.recency != Recency::Fresh {
         return usage("verify needs a fresh answer, so it does not take --max-stale");
     }
-    let files = match args.recursive {
-        true => desk.files_in(address).await?,
+    let listing = match args.recursive {
+        true => Some(Listing::of_keel(desk, address, &args.excludes).await?),
         false if address.is_folder() => return usage(format!("{address} is a folder; use -r")),
-        false => vec![desk.find(address, None).await?.0],
+        false => None,
+    };
+    let files = match &listing {
+        Some(listing) => listing.entries.values().filter_map(Entry::stored).cloned().collect(),
+        None => vec![desk.find(address, None).await?.0],
     };
     if args.read {
         let read = |file| read(desk, file);
         stream::iter(&files).map(read).buffer_unordered(AT_ONCE).try_collect::<()>().await?;
     }
-    let unsaved = match &args.local {
-        Some(local) => unsaved(desk, args, local, &files).await?,
-        None => Vec::new(),
+    let unsaved = match (&args.local, &listing) {
+        (Some(top), Some(saved)) => {
+            local::check_folder(desk, Listing::of_local(top, address, &args.excludes)?, saved).await?
+        }
+        (Some(path), None) => Vec::from_iter(local::check_file(desk, path, &files[0]).await?),
+        (None, _) => Vec::new(),
     };
     desk.show([report(desk, args, &files, evidence(desk, &files).await?, &unsaved)])?;
     if unsaved.is_empty() { Ok(()) } else { mismatch(format!("{} local files are not saved", unsaved.len())) }
@@ -76,42 +90,19 @@ async fn read(desk: &Desk, file: &Stored) -> Result<()> {
     read.with_context(|| file.address.to_string())
 }
 
-/// The local files that Keel lacks, or holds with other bytes.
-async fn unsaved(desk: &Desk, args: &Args, local: &Path, files: &[Stored]) -> Result<Vec<PathBuf>> {
-    let mut pairs = Vec::new();
-    if args.recursive {
-        let saved: BTreeMap<_, _> =
-            files.iter().map(|file| (file.address.name_in(&args.address), file)).collect();
-        for (name, source) in walk(local, &|_| false)? {
-            let Source::Local { path, .. } = source else { unreachable!("a walk finds local files") };
-            pairs.push((path, saved.get(name.as_str()).copied()));
-        }
-    } else {
-        pairs.push((local.to_owned(), files.first()));
-    }
-    let check = |(path, file): (PathBuf, Option<&'_ Stored>)| {
-        let saved = file.map(|file| (file.key.clone(), file.content));
-        async move {
-            let Some((key, content)) = saved else { return Ok(Some(path)) };
-            Ok::<_, Error>((!desk.user.matches_file(&key, content, &path).await?).then_some(path))
-        }
-    };
-    let unsaved: Vec<_> = stream::iter(pairs).map(check).buffered(AT_ONCE).try_collect().await?;
-    Ok(unsaved.into_iter().flatten().collect())
-}
-
 fn report(
     desk: &Desk,
     args: &Args,
     files: &[Stored],
     heads: Vec<Certified<Option<Version>>>,
-    unsaved: &[PathBuf],
+    unsaved: &[Unsaved],
 ) -> Line {
     let directory = desk.user.client().directory();
     let bytes = files.iter().map(|file| file.content.size).fold(0, u64::saturating_add);
+    let count = files.iter().filter(|file| file.attributes().kind != Kind::Folder).count();
     let what = match files {
         [file] if !args.recursive => format!("version {} of {}", file.number, file.address),
-        _ => format!("{} files in {}", files.len(), args.address),
+        _ => format!("{count} files in {}", args.address),
     };
     let (mut rows, mut rings) = (vec![("saved", format!("{what}, {}", show::size(bytes)))], Vec::new());
     for evidence in &heads {
@@ -130,12 +121,26 @@ fn report(
     }
     let synced = "were on a quorum's disks when they were saved; --read fetches them now";
     rows.push(("bytes", if args.read { "were all fetched and checked just now" } else { synced }.into()));
-    let unsaved: Vec<_> = unsaved.iter().map(|path| path.display().to_string()).collect();
-    rows.extend(unsaved.iter().map(|path| ("NOT SAVED", printable(path))));
+    rows.extend(unsaved.iter().map(|Unsaved { path, why }| ("NOT SAVED", format!("{path}: {why}"))));
     if let Some(local) = args.local.as_ref().filter(|_| unsaved.is_empty()) {
-        rows.push(("local", format!("{} is in Keel, byte for byte", local.display())));
+        let but = if args.excludes.is_empty() { "" } else { ", but for what is excluded" };
+        rows.push(("local", format!("{} is in Keel, byte for byte{but}", local.display())));
+        let bare =
+            files.iter().map(Stored::attributes).filter(|it| it.mode.is_none() || it.modified.is_none());
+        if let bare @ 1.. = bare.count() {
+            rows.push(("note", format!("{bare} of the files were saved without permissions or a time")));
+        }
     }
-    let (url, files, read) = (args.address.url(), files.len(), args.read);
-    let json = json!({ "url": url, "files": files, "bytes": bytes, "read": read, "rings": rings, "unsaved": unsaved });
+    let paths: Vec<_> = unsaved.iter().map(|it| it.path.to_path().display().to_string()).collect();
+    let reasons: Vec<_> = unsaved.iter().map(|it| &it.why).collect();
+    let json = json!({
+        "url": args.address.url(),
+        "files": count,
+        "bytes": bytes,
+        "read": args.read,
+        "rings": rings,
+        "unsaved": paths,
+        "reasons": reasons,
+    });
     Line { text: show::table(&rows), json }
 }

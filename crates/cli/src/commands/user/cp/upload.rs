@@ -1,0 +1,134 @@
+//! Saves one file, link or folder marker in Keel.
+
+use std::fs;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use keel_client::Staged;
+use keel_proof::{Condition, Key, Metadata, Outcome};
+use serde_json::json;
+
+use super::Copied;
+use crate::commands::user::address::Address;
+use crate::commands::user::desk::{Desk, Stored};
+use crate::commands::user::folder::{Attributes, Entry, Kind, LocalEntry, State, Timestamp, on_disk};
+use crate::commands::user::pipes;
+use crate::commands::user::show::{self, Line};
+
+const CHANGED: &str = "it changed while it was being read, so it was not saved; try again";
+
+pub enum Source {
+    /// Found in a folder. A link is saved as a link.
+    Local(LocalEntry),
+    /// Named by the user, so a link is followed. A pipe or a device has no size.
+    Typed {
+        path: PathBuf,
+        size: Option<u64>,
+    },
+    Standard,
+    Keel(Stored),
+}
+
+impl Source {
+    /// A folder without a marker has nothing to save.
+    pub fn of_entry(entry: Entry) -> Option<Self> {
+        match entry {
+            Entry::Local(local) => Some(Self::Local(local)),
+            Entry::Keel(file) => Some(Self::Keel(file)),
+            Entry::Implied => None,
+        }
+    }
+
+    pub fn size(&self) -> u64 {
+        match self {
+            Self::Local(local) => local.stamp.size,
+            Self::Typed { size, .. } => size.unwrap_or(u64::MAX),
+            Self::Standard => u64::MAX,
+            Self::Keel(file) => file.content.size,
+        }
+    }
+
+    /// Reads the source to its end, and tells what it held. Nothing is saved yet.
+    async fn stage(&self, desk: &Desk, key: &Key) -> Result<(Staged, State)> {
+        let (staged, attributes) = match self {
+            Self::Local(listed) => return stage_local(desk, key, listed).await,
+            Self::Typed { path, .. } => {
+                let before = attributes_of(path);
+                let staged = desk.user.stage_file(key, path).await?;
+                ensure!(attributes_of(path) == before, CHANGED);
+                (staged, before)
+            }
+            Self::Standard => (desk.user.stage(key, pipes::input()).await?, Attributes::bare(Kind::File)),
+            Self::Keel(file) => {
+                (desk.user.stage_copy(&file.key, file.content, key).await?, file.attributes())
+            }
+        };
+        let state = State { attributes, content: staged.content, stamp: None };
+        Ok((
+            staged,
+            if let Self::Keel(file) = self { State { content: file.content, ..state } } else { state },
+        ))
+    }
+
+    fn metadata(&self, attributes: Attributes) -> Metadata {
+        if let Self::Keel(file) = self { file.metadata.clone() } else { attributes.to_labels() }
+    }
+}
+
+pub async fn save(desk: &Desk, source: &Source, to: &Address, condition: Condition) -> Result<Line> {
+    Ok(upload(desk, source, to, condition).await?.line)
+}
+
+/// As [`save`], but also tells what was saved.
+pub async fn upload(desk: &Desk, source: &Source, to: &Address, condition: Condition) -> Result<Copied> {
+    let key = desk.key(to).await?;
+    let (staged, state) = source.stage(desk, &key).await?;
+    let destination = State { content: staged.content, stamp: None, ..state };
+    let metadata = source.metadata(state.attributes);
+    let outcome = desk.user.submit(&desk.user.prepare_staged(&key, staged, condition, metadata)?).await?;
+    let line = match outcome.value {
+        // Two writers who make one folder have nothing to disagree about.
+        Outcome::Conflict { live: true, .. } if state.attributes.kind == Kind::Folder => {
+            Line { text: format!("{to} exists"), json: json!({ "url": to.url(), "outcome": "exists" }) }
+        }
+        _ => show::update(&desk.user.client().directory(), "saved", to, &outcome)?,
+    };
+    Ok(Copied { line, source: state, destination })
+}
+
+/// The listing may be hours old, so the file is looked at again before it is read. A second look afterwards
+/// shows that the bytes go with the attributes, and were not read through a link that took the file's place.
+async fn stage_local(desk: &Desk, key: &Key, listed: &LocalEntry) -> Result<(Staged, State)> {
+    let look = async || {
+        let path = listed.path.clone();
+        let entry = on_disk(move || LocalEntry::at(&path)).await;
+        let entry = entry.with_context(|| format!("cannot read {}", listed.path))?;
+        entry.filter(|entry| entry.attributes.kind == listed.attributes.kind).context(CHANGED)
+    };
+    let (entry, staged) = match listed.attributes.kind {
+        Kind::Folder => (listed.clone(), desk.user.stage(key, tokio::io::empty()).await?),
+        kind => {
+            let before = look().await?;
+            let staged = match kind {
+                Kind::Link => desk.user.stage(key, &before.read_link()?[..]).await?,
+                _ => desk.user.stage_file(key, &before.path.to_path()).await?,
+            };
+            ensure!(look().await?.stamp == before.stamp, CHANGED);
+            (before, staged)
+        }
+    };
+    let state = entry.state(staged.content);
+    Ok((staged, state))
+}
+
+/// A pipe or a device has none.
+fn attributes_of(path: &Path) -> Attributes {
+    match fs::metadata(path) {
+        Ok(file) if file.is_file() => {
+            let modified = Timestamp { seconds: file.mtime(), nanos: file.mtime_nsec() as u32 };
+            Attributes::new(Kind::File, file.mode(), modified)
+        }
+        _ => Attributes::bare(Kind::File),
+    }
+}

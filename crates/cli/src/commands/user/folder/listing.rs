@@ -1,0 +1,137 @@
+//! Everything in a folder and below it, by name.
+
+use std::collections::BTreeMap;
+use std::ffi::OsStr;
+use std::io;
+use std::os::fd::OwnedFd;
+use std::os::unix::ffi::OsStrExt;
+use std::path::Path;
+
+use anyhow::{Context, Result, ensure};
+use keel_client::{Draft, Error};
+use keel_proof::limits::{HIDDEN, PATH_BYTES};
+use rustix::fs::{Access, AtFlags, Dir};
+
+use super::{Entry, Excludes, Kind, LocalEntry, LocalPath};
+use crate::commands::user::address::Address;
+use crate::commands::user::desk::Desk;
+
+/// A name is a path from the top of the folder. A folder's name ends in a slash, so it sorts just before
+/// all that the folder holds, and the name of the top is empty.
+#[derive(Default)]
+pub struct Listing {
+    pub entries: BTreeMap<String, Entry>,
+    pub unstorable: Vec<Unstorable>,
+    pub excluded: Vec<String>,
+    /// The hidden files of downloads that are under way, or were cut short.
+    pub drafts: Vec<(String, LocalPath)>,
+}
+
+/// Something local that Keel cannot store. Nothing below it is listed.
+#[derive(thiserror::Error, Debug)]
+#[error("{path} cannot be stored: {why}")]
+pub struct Unstorable {
+    /// Without a slash at the end, even for a folder.
+    pub name: String,
+    pub path: LocalPath,
+    pub why: String,
+}
+
+impl Listing {
+    pub async fn of_keel(desk: &Desk, folder: &Address, excludes: &Excludes) -> Result<Self> {
+        let (mut entries, mut excluded) = (BTreeMap::from([(String::new(), Entry::Implied)]), Vec::new());
+        for file in desk.files_in(folder).await? {
+            let name = file.address.name_in(folder).to_owned();
+            if excludes.cover(&name) {
+                excluded.push(name);
+                continue;
+            }
+            for above in folders_above(&name) {
+                if !entries.contains_key(above) {
+                    entries.insert(above.to_owned(), Entry::Implied);
+                }
+            }
+            entries.insert(name, Entry::Keel(file));
+        }
+        Ok(Self { entries, excluded, ..Self::default() })
+    }
+
+    /// Follows no link below `top`. `in_keel` is the folder's place in Keel, which limits its names.
+    pub fn of_local(top: &Path, in_keel: &Address, excludes: &Excludes) -> Result<Self> {
+        if !top.try_exists()? {
+            return Err(Error::NotFound(format!("{}: there is no such local folder", top.display())).into());
+        }
+        let path = LocalPath::top(top);
+        let mut walk = Walk { listing: Self::default(), folders: Vec::new(), in_keel, excludes };
+        walk.list("", &path).with_context(|| format!("cannot list {path}"))?;
+        while let Some((name, path)) = walk.folders.pop() {
+            if let Err(error) = walk.list(&name, &path) {
+                walk.refuse(name, &path, error);
+            }
+        }
+        Ok(walk.listing)
+    }
+}
+
+/// The names of the folders on the way to `name`, outermost first, without the top.
+pub fn folders_above(name: &str) -> impl Iterator<Item = &str> {
+    name.match_indices('/').map(|(at, _)| &name[..=at]).filter(move |above| *above != name)
+}
+
+struct Walk<'a> {
+    listing: Listing,
+    /// The folders that are still to be listed.
+    folders: Vec<(String, LocalPath)>,
+    in_keel: &'a Address,
+    excludes: &'a Excludes,
+}
+
+impl Walk<'_> {
+    /// Adds a folder and the files and links in it, and notes its subfolders.
+    fn list(&mut self, name: &str, path: &LocalPath) -> Result<()> {
+        let folder = path.open_folder()?;
+        let items: Vec<_> = Dir::read_from(&folder).and_then(Iterator::collect).map_err(io::Error::from)?;
+        let entry = LocalEntry::of_stat(path, &rustix::fs::fstat(&folder).map_err(io::Error::from)?)?;
+        self.listing.entries.insert(name.to_owned(), Entry::Local(entry));
+        for item in &items {
+            let part = OsStr::from_bytes(rustix::fs::DirEntry::file_name(item).to_bytes());
+            let text = part.to_string_lossy();
+            let (name, path) = (format!("{name}{text}"), path.join(part));
+            if matches!(&*text, "." | "..") {
+                continue;
+            }
+            if self.excludes.cover(&name) {
+                self.listing.excluded.push(name);
+            } else if Draft::is_hidden_name(&text) {
+                self.listing.drafts.push((name, path));
+            } else if let Err(error) = self.add(&folder, part, &name, &path) {
+                self.refuse(name, &path, error);
+            }
+        }
+        Ok(())
+    }
+
+    fn add(&mut self, folder: &OwnedFd, part: &OsStr, name: &str, path: &LocalPath) -> Result<()> {
+        ensure!(part.to_str().is_some(), "its name is not UTF-8");
+        let Some(entry) = LocalEntry::in_folder(folder, part, path)? else { return Ok(()) };
+        let kind = entry.attributes.kind;
+        let name = if kind == Kind::Folder { format!("{name}/") } else { name.to_owned() };
+        let in_keel = self.in_keel.join(&name).path;
+        ensure!(in_keel.len() <= PATH_BYTES, "its path in Keel would have over {PATH_BYTES} bytes");
+        ensure!(!in_keel.starts_with(HIDDEN), "its name starts with a character that Keel reserves");
+        if kind == Kind::File {
+            rustix::fs::accessat(folder, part, Access::READ_OK, AtFlags::empty()).map_err(io::Error::from)?;
+        }
+        if kind == Kind::Folder {
+            self.folders.push((name, entry.path));
+        } else {
+            self.listing.entries.insert(name, Entry::Local(entry));
+        }
+        Ok(())
+    }
+
+    fn refuse(&mut self, name: String, path: &LocalPath, why: anyhow::Error) {
+        let name = name.trim_end_matches('/').to_owned();
+        self.listing.unstorable.push(Unstorable { name, path: path.clone(), why: format!("{why:#}") });
+    }
+}

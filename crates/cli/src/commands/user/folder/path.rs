@@ -1,0 +1,128 @@
+//! A local path that stays in the folder that the user chose, whatever names and links others have made.
+
+use std::ffi::{OsStr, OsString};
+use std::os::fd::OwnedFd;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::{fmt, io};
+
+use anyhow::{Context, Result, bail, ensure};
+use keel_client::Draft;
+use rustix::fs::{Mode, OFlags};
+use rustix::io::Errno;
+
+use super::Kind;
+use crate::commands::user::show::printable;
+
+const OPEN_FOLDER: OFlags = OFlags::RDONLY.union(OFlags::DIRECTORY).union(OFlags::CLOEXEC);
+
+/// A name below a top folder. The user typed the top, so links on the way to the top are followed.
+/// No link below the top is followed, not even one that appears while a command runs.
+#[derive(Clone, Debug)]
+pub struct LocalPath {
+    top: Arc<Path>,
+    /// Plain names only. It is empty for the top itself.
+    below: PathBuf,
+}
+
+impl LocalPath {
+    pub fn top(top: &Path) -> Self {
+        Self { top: top.into(), below: PathBuf::new() }
+    }
+
+    /// `name` is a name in a [`Listing`](super::Listing), which a hostile writer may have chosen.
+    pub fn below(&self, name: &str, kind: Kind) -> Result<Self> {
+        let is_folder = kind == Kind::Folder;
+        if is_folder && name.is_empty() {
+            return Ok(self.clone());
+        }
+        let below = name.strip_suffix('/').filter(|_| is_folder).unwrap_or(name);
+        ensure!(
+            below.split('/').all(is_plain),
+            "its name is not safe as a local path; copy it alone, and give it one"
+        );
+        Ok(self.join(OsStr::new(below)))
+    }
+
+    /// A file that the user named. If the file is a link, a download replaces the link.
+    pub fn typed(path: &Path) -> Result<Self> {
+        let name = path.file_name().with_context(|| format!("{} names no file", path.display()))?;
+        Ok(Self { top: path.parent().unwrap_or(path).into(), below: name.into() })
+    }
+
+    pub(super) fn join(&self, name: &OsStr) -> Self {
+        Self { top: self.top.clone(), below: self.below.join(name) }
+    }
+
+    pub(super) fn is_top(&self) -> bool {
+        self.below.as_os_str().is_empty()
+    }
+
+    /// The whole path. Whoever opens it follows links, so nothing is written through it.
+    pub fn to_path(&self) -> PathBuf {
+        if self.is_top() { self.top.to_path_buf() } else { self.top.join(&self.below) }
+    }
+
+    /// Opens the folder that holds this path, one step at a time, and gives the path's name in it.
+    pub(super) fn open_parent(&self) -> Result<(OwnedFd, OsString)> {
+        let mut folder = rustix::fs::open(Path::new(".").join(&self.top), OPEN_FOLDER, Mode::empty())
+            .map_err(io::Error::from)?;
+        let mut parts = self.below.iter();
+        let name = parts.next_back().unwrap_or(OsStr::new("."));
+        for part in parts {
+            folder = open_subfolder(&folder, part)?;
+        }
+        Ok((folder, name.to_owned()))
+    }
+
+    pub(super) fn open_folder(&self) -> Result<OwnedFd> {
+        let (parent, name) = self.open_parent()?;
+        open_subfolder(&parent, &name)
+    }
+}
+
+fn open_subfolder(folder: &OwnedFd, name: &OsStr) -> Result<OwnedFd> {
+    match rustix::fs::openat(folder, name, OPEN_FOLDER | OFlags::NOFOLLOW, Mode::empty()) {
+        Err(Errno::LOOP | Errno::NOTDIR) => {
+            bail!("{} is a link or a file, not a folder", printable(&name.to_string_lossy()))
+        }
+        opened => Ok(opened.map_err(io::Error::from)?),
+    }
+}
+
+/// A file named like a download in progress could take that download's place.
+fn is_plain(part: &str) -> bool {
+    !(matches!(part, "" | "." | "..") || part.contains('\0') || Draft::is_hidden_name(part))
+}
+
+impl fmt::Display for LocalPath {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let path = self.to_path();
+        for chunk in path.as_os_str().as_encoded_bytes().utf8_chunks() {
+            write!(f, "{}{}", printable(chunk.valid()), chunk.invalid().escape_ascii())?;
+        }
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn no_name_leads_out_of_the_folder() {
+        let outside = tempfile::tempdir().unwrap();
+        let top = outside.path().join("in");
+        std::fs::create_dir_all(top.join("a")).unwrap();
+        std::os::unix::fs::symlink(outside.path(), top.join("up")).unwrap();
+        let open = |name: &str| LocalPath::top(&top).below(name, Kind::File)?.open_parent();
+        assert_eq!(open("a/b").unwrap().1, "b");
+
+        let draft = Draft::hidden_name(OsStr::new("b"));
+        for hostile in
+            ["../x", "a/../../x", "/etc/x", "up/x", "up/in/x", "..", "", "a/", "a//x", "a\0", &draft]
+        {
+            assert!(open(hostile).is_err(), "{hostile}");
+        }
+    }
+}

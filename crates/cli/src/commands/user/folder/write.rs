@@ -1,0 +1,190 @@
+//! Every change that a download makes on this machine. None follows a link.
+
+use std::ffi::OsStr;
+use std::fs::File;
+use std::io;
+use std::os::fd::OwnedFd;
+
+use anyhow::{Result, bail, ensure};
+use keel_client::Draft;
+use rustix::fs::{AtFlags, Mode, OFlags, Timespec, Timestamps, UTIME_OMIT};
+use rustix::io::Errno;
+
+use super::{Attributes, Kind, LocalEntry, LocalPath, Stamp, Timestamp};
+use crate::commands::user::exit::Conflict;
+
+const OWNER_ALL: u32 = 0o700;
+const OWNER_READ_WRITE: u32 = 0o600;
+
+/// What must be at a local path for a change to go ahead: the counterpart of a ring's `Condition`.
+/// It is checked just before the change, since a file system offers no conditional rename.
+#[derive(Clone, Copy)]
+pub enum Expect {
+    Anything,
+    Nothing,
+    Unchanged(Stamp),
+}
+
+impl Expect {
+    fn check(self, folder: &OwnedFd, name: &OsStr, path: &LocalPath) -> Result<()> {
+        let found = || LocalEntry::in_folder(folder, name, path).map(|entry| entry.map(|it| it.stamp));
+        let holds = match self {
+            Self::Anything => true,
+            Self::Nothing => matches!(found(), Ok(None)),
+            Self::Unchanged(stamp) => found()? == Some(stamp),
+        };
+        ensure!(holds, Conflict("it changed during the sync, or cannot be compared"));
+        Ok(())
+    }
+}
+
+impl LocalPath {
+    /// Opens the draft of a download to this path. The draft is private until it gets its `attributes`. If
+    /// they have no permissions, it takes those of the file that it replaces, so a private file stays so.
+    pub fn open_draft(&self, attributes: Attributes) -> Result<Draft> {
+        let (folder, name) = self.open_parent()?;
+        let mode = match (attributes.mode, LocalEntry::in_folder(&folder, &name, self).ok().flatten()) {
+            (_, Some(old)) if old.attributes.kind == Kind::Folder => bail!("it is a folder"),
+            (Some(_), _) => OWNER_READ_WRITE,
+            (None, Some(old)) if old.attributes.kind == Kind::File => old.attributes.mode.unwrap_or_default(),
+            (None, _) => 0o666,
+        };
+        Ok(Draft::open(folder, &name, mode | OWNER_READ_WRITE)?)
+    }
+
+    /// Puts a complete, synced draft at this path. A draft that cannot go there is discarded.
+    pub fn publish(&self, draft: Draft, attributes: Attributes, expect: Expect) -> Result<LocalEntry> {
+        let rename = || {
+            apply(draft.file(), attributes)?;
+            let written = self.entry_of(draft.file())?;
+            let (folder, name) = self.open_parent()?;
+            expect.check(&folder, &name, self)?;
+            draft.publish()?;
+            anyhow::Ok(written)
+        };
+        match rename() {
+            Ok(written) => {
+                // The rename moved the change time. A write since then has moved the other time too.
+                let now = self.entry_of(draft.file())?;
+                Ok(if now.attributes == written.attributes { now.just_downloaded() } else { written })
+            }
+            Err(error) => {
+                draft.discard();
+                Err(error)
+            }
+        }
+    }
+
+    /// Puts a link at this path, in place of any file or link. The target may be anywhere.
+    pub fn write_link(&self, target: &OsStr, attributes: Attributes, expect: Expect) -> Result<LocalEntry> {
+        let (folder, name) = self.open_parent()?;
+        // The lock on the draft keeps other downloads of this name from the link's temporary name too.
+        let draft = self.open_draft(attributes)?;
+        let hidden = Draft::hidden_name(OsStr::new(&Draft::hidden_name(&name)));
+        let remove_hidden = || _ = rustix::fs::unlinkat(&folder, &hidden, AtFlags::empty());
+        let link = || {
+            remove_hidden();
+            rustix::fs::symlinkat(target, &folder, &hidden).map_err(io::Error::from)?;
+            let times = times(attributes.modified);
+            if_supported(rustix::fs::utimensat(&folder, &hidden, &times, AtFlags::SYMLINK_NOFOLLOW))?;
+            let stat = rustix::fs::statat(&folder, &hidden, AtFlags::SYMLINK_NOFOLLOW);
+            expect.check(&folder, &name, self)?;
+            rustix::fs::renameat(&folder, &hidden, &folder, &name).map_err(io::Error::from)?;
+            LocalEntry::of_stat(self, &stat.map_err(io::Error::from)?)
+        };
+        let linked = link().inspect_err(|_| remove_hidden());
+        draft.discard();
+        linked
+    }
+
+    /// Makes the folder unless it exists, and lets its owner write in it. [`Self::finish_folder`] takes that
+    /// right away again if need be. A folder with no stored permissions keeps those that it has.
+    pub fn prepare_folder(&self, attributes: Attributes) -> Result<()> {
+        if self.is_top() {
+            std::fs::create_dir_all(self.to_path())?;
+        }
+        let (parent, name) = self.open_parent()?;
+        match rustix::fs::mkdirat(parent, name, mode(attributes.mode.map_or(0o777, |_| OWNER_ALL))) {
+            Ok(()) | Err(Errno::EXIST) => {}
+            Err(error) => return Err(io::Error::from(error).into()),
+        }
+        let writable = attributes.mode.map(|mode| mode | OWNER_ALL);
+        Ok(apply(&self.open_folder()?.into(), Attributes { mode: writable, modified: None, ..attributes })?)
+    }
+
+    /// Sets a folder's attributes. This comes last, since a change in the folder moves the folder's time.
+    pub fn finish_folder(&self, attributes: Attributes) -> Result<LocalEntry> {
+        let folder = self.open_folder()?.into();
+        apply(&folder, attributes)?;
+        self.entry_of(&folder)
+    }
+
+    /// Sets the attributes of a file that already has the right bytes.
+    pub fn set_attributes(&self, attributes: Attributes, expect: Expect) -> Result<LocalEntry> {
+        let (folder, name) = self.open_parent()?;
+        let file = open_file(&folder, &name)?;
+        expect.check(&folder, &name, self)?;
+        apply(&file, attributes)?;
+        self.entry_of(&file)
+    }
+
+    /// Removes a file or a link, and never the link's target.
+    pub fn remove(&self, expect: Expect) -> Result<()> {
+        let (folder, name) = self.open_parent()?;
+        expect.check(&folder, &name, self)?;
+        Ok(rustix::fs::unlinkat(folder, name, AtFlags::empty()).map_err(io::Error::from)?)
+    }
+
+    /// Removes the draft at this path, unless a download is writing to it.
+    pub fn remove_abandoned_draft(&self) -> Result<()> {
+        let (folder, name) = self.open_parent()?;
+        let draft = open_file(&folder, &name)?;
+        draft.try_lock()?;
+        self.remove(Expect::Unchanged(self.entry_of(&draft)?.stamp))
+    }
+
+    /// Removes a folder if it is empty, and tells whether it was.
+    pub fn remove_folder(&self) -> Result<bool> {
+        let (parent, name) = self.open_parent()?;
+        match rustix::fs::unlinkat(parent, name, AtFlags::REMOVEDIR) {
+            Ok(()) => Ok(true),
+            Err(Errno::NOTEMPTY | Errno::EXIST) => Ok(false),
+            Err(error) => Err(io::Error::from(error).into()),
+        }
+    }
+
+    fn entry_of(&self, file: &File) -> Result<LocalEntry> {
+        LocalEntry::of_stat(self, &rustix::fs::fstat(file).map_err(io::Error::from)?)
+    }
+}
+
+fn open_file(folder: &OwnedFd, name: &OsStr) -> io::Result<File> {
+    let flags = OFlags::RDONLY | OFlags::NOFOLLOW | OFlags::NONBLOCK | OFlags::CLOEXEC;
+    Ok(rustix::fs::openat(folder, name, flags, Mode::empty())?.into())
+}
+
+fn apply(file: &File, attributes: Attributes) -> io::Result<()> {
+    if let Some(bits) = attributes.mode {
+        if_supported(rustix::fs::fchmod(file, mode(bits)))?;
+    }
+    if_supported(rustix::fs::futimens(file, &times(attributes.modified)))
+}
+
+/// A file system with no permissions, or a folder of another owner, is no reason to withhold the bytes.
+/// `verify --local` shows what could not be set.
+fn if_supported(result: rustix::io::Result<()>) -> io::Result<()> {
+    match result {
+        Err(Errno::PERM | Errno::NOTSUP | Errno::NOSYS) => Ok(()),
+        result => Ok(result?),
+    }
+}
+
+fn mode(bits: u32) -> Mode {
+    Mode::from_raw_mode(bits as _)
+}
+
+fn times(modified: Option<Timestamp>) -> Timestamps {
+    let unchanged = Timespec { tv_sec: 0, tv_nsec: UTIME_OMIT };
+    let timespec = |time: Timestamp| Timespec { tv_sec: time.seconds, tv_nsec: time.nanos.into() };
+    Timestamps { last_access: unchanged, last_modification: modified.map_or(unchanged, timespec) }
+}

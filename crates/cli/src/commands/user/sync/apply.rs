@@ -1,0 +1,219 @@
+//! Carries out a sync's plan. Unless the sync is forced, each change is on condition that the destination
+//! is still as it was listed, and each is noted in the record once it is done.
+
+use std::cell::RefCell;
+use std::collections::BTreeSet;
+
+use anyhow::{Context, Result};
+use keel_proof::Condition;
+use keel_proof::content::Content;
+
+use super::Args;
+use super::judge::Action;
+use super::plan::{Plan, Removal, Subtrees, Update};
+use super::record::{Agreed, Record};
+use crate::commands::user::address::{Address, Place};
+use crate::commands::user::batch::Batch;
+use crate::commands::user::cp::{Copied, Source, download, local_line, upload};
+use crate::commands::user::desk::{Desk, Stored};
+use crate::commands::user::folder::{Entry, Expect, Kind, LocalPath, folders_above, on_disk};
+use crate::commands::user::rm;
+use crate::commands::user::show::{Line, printable};
+
+pub struct Applier<'a> {
+    pub desk: &'a Desk,
+    pub args: &'a Args,
+    pub record: &'a RefCell<Record>,
+}
+
+impl Applier<'_> {
+    pub async fn run(&self, plan: Plan, batch: &mut Batch<'_>) -> Result<()> {
+        let Plan { obstacles, updates, strays, .. } = plan;
+        let (folders, mut updates) = self.split_local_folders(updates, [&obstacles, &strays]);
+        let (mut existing, mut new): (Vec<_>, Vec<_>) = folders.into_iter().partition(|it| it.old.is_some());
+        self.prepare_folders(&mut existing, batch);
+
+        let blocked = self.remove(obstacles, batch).await;
+        batch.summarize("deleted")?;
+        new.retain(|folder| !blocked.hold(&folder.name));
+        updates.retain(|update| !blocked.hold(&update.name));
+
+        self.prepare_folders(&mut new, batch);
+        batch.run(updates.into_iter().map(|it| (it.source.size(), self.update(it))).collect()).await;
+        self.report_folders(existing.iter().chain(&new), batch);
+        batch.summarize("copied")?;
+
+        // A file that failed to arrive may be one of these under a new name.
+        if !batch.has_failed() {
+            self.remove(strays, batch).await;
+            batch.summarize("deleted")?;
+        }
+        for folder in existing.iter().chain(&new).rev() {
+            self.finish_folder(folder).unwrap_or_else(|error| batch.add_error(error));
+        }
+        Ok(())
+    }
+
+    /// Parts the updates into the local folders that change or hold a change, and the copies.
+    fn split_local_folders(
+        &self,
+        updates: Vec<Update>,
+        removals: [&[Removal]; 2],
+    ) -> (Vec<Update>, Vec<Update>) {
+        let is_change = |update: &Update| !matches!(update.action, Action::Keep(_));
+        let is_local = matches!(self.args.destination, Place::Local(_));
+        let changed = updates.iter().filter(|it| is_change(it)).map(|it| &it.name);
+        let changed = changed.chain(removals.into_iter().flatten().map(|it| &it.name));
+        let touched: BTreeSet<String> =
+            changed.flat_map(|name| folders_above(name).chain([name.as_str(), ""])).map(Into::into).collect();
+        let (mut folders, mut copies): (Vec<_>, Vec<_>) =
+            updates.into_iter().partition(|update| is_local && update.source.is_folder());
+        folders.retain(|folder| touched.contains(&folder.name));
+        copies.retain(|copy| is_change(copy) && !matches!(copy.source, Entry::Implied));
+        (folders, copies)
+    }
+
+    /// Drops the folders that cannot be made.
+    fn prepare_folders(&self, folders: &mut Vec<Update>, batch: &mut Batch) {
+        folders.retain(|Update { name, source, .. }| {
+            let prepared =
+                self.local_path(name, Kind::Folder).and_then(|it| it.prepare_folder(source.attributes()));
+            let failed = || format!("cannot create the folder {}", printable(name));
+            prepared.with_context(failed).map_err(|error| batch.add_error(error)).is_ok()
+        });
+    }
+
+    fn report_folders<'a>(&self, folders: impl Iterator<Item = &'a Update>, batch: &mut Batch) {
+        for folder in
+            folders.filter(|it| !matches!(it.action, Action::Keep(_)) && !it.is_only_a_folders_time())
+        {
+            let did = if folder.old.is_some() { "updated" } else { "made" };
+            batch.add(
+                self.local_path(&folder.name, Kind::Folder).map(|it| local_line(did, &it, Kind::Folder)),
+            );
+        }
+    }
+
+    fn finish_folder(&self, Update { name, source, .. }: &Update) -> Result<()> {
+        let path = self.local_path(name, Kind::Folder)?;
+        let folder =
+            path.finish_folder(source.attributes()).with_context(|| format!("cannot change {path}"))?;
+        let empty = Content::of_chunk(&[]);
+        let agreed = Agreed { source: source.state(empty), destination: Entry::Local(folder).state(empty) };
+        self.record.borrow_mut().note(name, Some(agreed));
+        Ok(())
+    }
+
+    async fn update(&self, update: Update) -> Result<Line> {
+        let name = update.name.clone();
+        let Copied { line, source, destination } = match &self.args.destination {
+            Place::Keel(top) => {
+                let to = top.join(&name);
+                self.update_in_keel(update, &to).await.with_context(|| to.to_string())?
+            }
+            _ => self.update_local(update).await?,
+        };
+        self.record.borrow_mut().note(&name, Some(Agreed { source, destination }));
+        Ok(line)
+    }
+
+    async fn update_in_keel(
+        &self,
+        Update { source, old, action, .. }: Update,
+        to: &Address,
+    ) -> Result<Copied> {
+        let condition = self.condition(old.as_ref());
+        if let (Action::SetAttributes(content), Some(Entry::Keel(old))) = (action, old) {
+            // The old version's content is saved again, so a large file's bytes need not move.
+            let mut metadata = old.metadata.clone();
+            metadata.extend(source.attributes().to_labels());
+            let saved = upload(self.desk, &Source::Keel(Stored { metadata, ..old }), to, condition).await?;
+            return Ok(Copied { source: source.state(content), ..saved });
+        }
+        upload(self.desk, &Source::of_entry(source).context("there is nothing to copy")?, to, condition).await
+    }
+
+    async fn update_local(&self, Update { name, source, old, action }: Update) -> Result<Copied> {
+        let file = source.stored().context("there is nothing to copy")?;
+        let (attributes, expect) = (file.attributes(), self.expect(old.as_ref()));
+        let path = self.local_path(&name, attributes.kind).with_context(|| file.address.to_string())?;
+        let (Action::SetAttributes(content), Kind::File) = (action, attributes.kind) else {
+            return download(self.desk, file, path, expect).await;
+        };
+        // Even a forced sync checks the stamp here, since the record will vouch for bytes that it has not written.
+        let expect = expect_as_listed(old.as_ref());
+        let (line, shown) = (local_line("updated", &path, Kind::File), path.to_string());
+        let updated = on_disk(move || path.set_attributes(attributes, expect)).await.context(shown)?;
+        Ok(Copied { line, source: source.state(content), destination: updated.state(content) })
+    }
+
+    /// Removes files before the local folders that hold them. Gives the names that are still there.
+    async fn remove(&self, removals: Vec<Removal>, batch: &mut Batch<'_>) -> Subtrees {
+        let mut left: BTreeSet<_> = removals.iter().map(|it| it.name.clone()).collect();
+        let (mut folders, mut others) = (Vec::new(), Vec::new());
+        for Removal { name, entry } in removals {
+            match entry {
+                Entry::Local(folder) if folder.attributes.kind == Kind::Folder => {
+                    folders.push((name, folder))
+                }
+                entry => others.push(Removal { name, entry }),
+            }
+        }
+        // If a read-only folder stays so, the removals in it fail and say why.
+        folders.iter().for_each(|(_, folder)| _ = folder.path.prepare_folder(folder.attributes));
+        let removed = RefCell::new(|name: &str| {
+            left.remove(name);
+            self.record.borrow_mut().note(name, None);
+        });
+        let remove = async |Removal { name, entry }| {
+            self.remove_file(entry).await.inspect(|_| removed.borrow_mut()(&name))
+        };
+        batch.run(others.into_iter().map(|removal| (0, remove(removal))).collect()).await;
+        for (name, folder) in folders.into_iter().rev() {
+            match folder.path.remove_folder().with_context(|| format!("cannot delete {}", folder.path)) {
+                Ok(true) => {
+                    removed.borrow_mut()(&name);
+                    batch.add(Ok(local_line("deleted", &folder.path, Kind::Folder)));
+                }
+                Ok(false) => _ = folder.path.finish_folder(folder.attributes),
+                Err(error) => batch.add_error(error),
+            }
+        }
+        let mut blocked = Subtrees::default();
+        left.iter().for_each(|name| blocked.insert(name));
+        blocked
+    }
+
+    async fn remove_file(&self, entry: Entry) -> Result<Line> {
+        let (condition, expect) = (self.condition(Some(&entry)), self.expect(Some(&entry)));
+        match entry {
+            Entry::Keel(file) => rm::delete(self.desk, &file.address, condition).await,
+            Entry::Local(local) => {
+                let (line, shown) = (local_line("deleted", &local.path, Kind::File), local.path.to_string());
+                on_disk(move || local.path.remove(expect)).await.context(shown).map(|()| line)
+            }
+            Entry::Implied => unreachable!("a folder without a marker is never removed"),
+        }
+    }
+
+    fn condition(&self, old: Option<&Entry>) -> Condition {
+        match old.and_then(Entry::stored) {
+            _ if self.args.force => Condition::Always,
+            Some(old) => Condition::Version(old.number),
+            None => Condition::Absent,
+        }
+    }
+
+    fn expect(&self, old: Option<&Entry>) -> Expect {
+        if self.args.force { Expect::Anything } else { expect_as_listed(old) }
+    }
+
+    fn local_path(&self, name: &str, kind: Kind) -> Result<LocalPath> {
+        let Place::Local(top) = &self.args.destination else { unreachable!("the destination is local") };
+        LocalPath::top(top).below(name, kind)
+    }
+}
+
+fn expect_as_listed(old: Option<&Entry>) -> Expect {
+    if let Some(Entry::Local(old)) = old { Expect::Unchanged(old.stamp) } else { Expect::Nothing }
+}

@@ -1,0 +1,121 @@
+//! What a sync may do with one name. These are all the rules that protect work at the destination.
+
+use anyhow::Result;
+use keel_proof::content::Content;
+
+use super::record::Agreed;
+use crate::commands::user::desk::Desk;
+use crate::commands::user::exit::Conflict;
+use crate::commands::user::folder::{Attributes, Entry, Kind, State, Timestamp};
+
+const CHANGED: Conflict = Conflict("it has changed at the destination since the last sync");
+const DELETED: Conflict = Conflict("it has been deleted in Keel since the last sync");
+const NEWER: Conflict = Conflict("it is newer at the destination, and no sync has copied it");
+const ADDED: Conflict = Conflict("it is new at the destination, and no sync has copied it");
+
+/// A download that is under way, or was killed, has given the owner these rights to a folder.
+const OWNER_ALL: u32 = 0o700;
+
+pub enum Action {
+    /// The two sides agree.
+    Keep(Box<Agreed>),
+    /// Both sides have these bytes, but the destination lacks the source's permissions or time.
+    SetAttributes(Content),
+    Copy,
+}
+
+pub struct Judge<'a> {
+    pub desk: &'a Desk,
+    pub force: bool,
+    /// Whether a name that has gone from the destination was deleted on purpose. In Keel a delete is a
+    /// version that someone saved. A local file that is missing holds no work, and is fetched again.
+    pub respects_deletes: bool,
+    /// On the first sync of two folders, the time of the source's newest file.
+    pub first_sync_source_time: Option<Timestamp>,
+}
+
+impl Judge<'_> {
+    /// For a name that the source has. An error is a [`Conflict`], or a failure to compare.
+    pub async fn update(&self, source: &Entry, old: Option<&Entry>, last: Option<Agreed>) -> Result<Action> {
+        let Some(old) = old else {
+            self.protect(last.is_some() && self.respects_deletes, DELETED)?;
+            return Ok(Action::Copy);
+        };
+        let shared = match last {
+            Some(last) if source.looks_like(&last.source) && old.looks_like(&last.destination) => {
+                Some(if source.stored().is_some() { last.source.content } else { last.destination.content })
+            }
+            _ => source.shared_content(old, self.desk).await?,
+        };
+        if let Some(agreed) = shared.and_then(|content| agreement(source, old, content, last)) {
+            return Ok(Action::Keep(agreed.into()));
+        }
+        let undoes_chmod = last.is_some_and(|last| has_other_mode(old, &last.destination));
+        self.protect(undoes_chmod && source.attributes().mode_differs(old.attributes()), CHANGED)?;
+        match (shared, last) {
+            (Some(content), _) => return Ok(Action::SetAttributes(content)),
+            _ if self.force => {}
+            (None, Some(last)) => self.protect(!old.still_holds(&last.destination).await?, CHANGED)?,
+            (None, None) => self.protect(latest_time(old) > earliest_time(source), NEWER)?,
+        }
+        Ok(Action::Copy)
+    }
+
+    /// For a name that only the destination has. After the first sync, whatever no sync has copied is new.
+    pub async fn check_delete(&self, stray: &Entry, last: Option<Agreed>) -> Result<()> {
+        match last {
+            _ if self.force => Ok(()),
+            Some(Agreed { destination, .. }) => {
+                let is_unchanged =
+                    stray.still_holds(&destination).await? && !has_other_mode(stray, &destination);
+                self.protect(!is_unchanged, CHANGED)
+            }
+            // A folder's time is that of the last change among its names, and each of those is judged alone.
+            None if stray.is_folder() => self.protect(self.first_sync_source_time.is_none(), ADDED),
+            None => self.protect(latest_time(stray) > self.first_sync_source_time, ADDED),
+        }
+    }
+
+    fn protect(&self, holds_work: bool, why: Conflict) -> Result<()> {
+        if holds_work && !self.force { Err(why.into()) } else { Ok(()) }
+    }
+}
+
+/// What to record of two entries with the same bytes, unless the destination needs the source's attributes.
+fn agreement(source: &Entry, old: &Entry, content: Content, last: Option<Agreed>) -> Option<Agreed> {
+    let mut now = Agreed { source: source.state(content), destination: old.state(content) };
+    let (wanted, found) = (source.attributes(), old.attributes());
+    // The last copy may have left a difference, if the destination's file system keeps no permissions.
+    if last.is_some_and(|last| (last.source.attributes, last.destination.attributes) == (wanted, found)) {
+        return Some(now);
+    }
+    let is_lacking = wanted.mode.is_some() && found.mode.is_none()
+        || wanted.modified.is_some() && found.modified.is_none();
+    // What the source has no opinion on is not agreed, so a sync in the other direction still copies it.
+    now.destination.attributes = Attributes {
+        mode: wanted.mode.and(found.mode),
+        modified: wanted.modified.and(found.modified),
+        ..found
+    };
+    (!is_lacking && !wanted.mode_differs(found) && !wanted.time_differs(found)).then_some(now)
+}
+
+fn has_other_mode(entry: &Entry, earlier: &State) -> bool {
+    let ignored = if earlier.attributes.kind == Kind::Folder { OWNER_ALL } else { 0 };
+    let modes = entry.attributes().mode.zip(earlier.attributes.mode);
+    modes.is_some_and(|(now, then)| now | ignored != then | ignored)
+}
+
+/// A version in Keel has two times: its file's, and that of the save. A destination is as new as the later.
+fn latest_time(entry: &Entry) -> Option<Timestamp> {
+    times(entry).max()
+}
+
+/// A source is only as new as the earlier of its times, so a false label gains a writer nothing.
+pub fn earliest_time(entry: &Entry) -> Option<Timestamp> {
+    times(entry).min()
+}
+
+fn times(entry: &Entry) -> impl Iterator<Item = Timestamp> {
+    entry.attributes().modified.into_iter().chain(entry.stored().map(|file| file.time.into()))
+}

@@ -1,0 +1,227 @@
+//! What the syncs between two folders have copied, kept in the user's profile.
+//!
+//! The record may lag behind the folders, as when a sync is killed: the next sync then finds the same bytes
+//! on both sides, or at worst reports a conflict. It must never run ahead of them, or a sync would take an
+//! old file for a new edit. So a copy is noted only when it is done, and written only when it is durable.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs::{self, File, TryLockError};
+use std::io::{self, Write};
+use std::path::{Path, PathBuf};
+
+use anstream::eprintln;
+use anyhow::{Context, Result};
+use keel_proof::{Hash, encode};
+
+use crate::commands::user::address::Place;
+use crate::commands::user::desk::Desk;
+use crate::commands::user::folder::{State, folders_above};
+
+/// In the profile. The name of a record changes with its format, so a record in another format is not found.
+const FOLDER: &str = "syncs";
+const NAME_DOMAIN: &str = "sync record 1";
+
+/// What the two sides held under one name when they last agreed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Agreed {
+    pub source: State,
+    pub destination: State,
+}
+
+/// Names with the states of the two sides, or `None` for a name that is forgotten. The file is a series of
+/// these, each with its checksum.
+type Changes = BTreeMap<String, Option<[State; 2]>>;
+
+/// One record serves both directions. It is locked for as long as it is open.
+pub struct Record {
+    path: PathBuf,
+    _lock: File,
+    /// Whether the source is the second of each pair of states.
+    is_reversed: bool,
+    /// A local destination, whose folders must be synced before a copy into them is written here.
+    local_destination: Option<PathBuf>,
+    written: Changes,
+    unwritten: Changes,
+    /// Whether the file is missing, has a damaged end, or is mostly outdated.
+    needs_rewrite: bool,
+    is_first_sync: bool,
+}
+
+impl Record {
+    /// Waits until no other sync of this profile is at work on these two folders.
+    pub async fn open(desk: &Desk, source: &Place, destination: &Place) -> Result<Self> {
+        let mut sides = [identity(desk, source).await?, identity(desk, destination).await?];
+        let is_reversed = sides[0] > sides[1];
+        sides.sort();
+        let path = desk.profile.folder().join(FOLDER).join(Hash::of(NAME_DOMAIN, &sides).to_string());
+        let local_destination = if let Place::Local(top) = destination { Some(top.clone()) } else { None };
+        let record = Self::load(path.clone(), is_reversed, local_destination);
+        record.with_context(|| format!("cannot use {}", path.display()))
+    }
+
+    fn load(path: PathBuf, is_reversed: bool, local_destination: Option<PathBuf>) -> io::Result<Self> {
+        fs::create_dir_all(path.with_file_name(""))?;
+        let lock = File::create(path.with_extension("lock"))?;
+        match lock.try_lock() {
+            Err(TryLockError::WouldBlock) => {
+                eprintln!("keel: waiting for another sync of these folders");
+                lock.lock()?;
+            }
+            locked => locked?,
+        }
+        let is_first_sync = !path.try_exists()?;
+        let bytes = if is_first_sync { Vec::new() } else { fs::read(&path)? };
+        let (mut rest, mut written, mut count) = (&bytes[..], Changes::new(), 0);
+        while let Some((changes, after)) = decode(rest) {
+            (count, rest) = (count + changes.len(), after);
+            written.extend(changes);
+        }
+        written.retain(|_, states| states.is_some());
+        Ok(Self {
+            path,
+            _lock: lock,
+            is_reversed,
+            local_destination,
+            needs_rewrite: is_first_sync || !rest.is_empty() || count > 2 * written.len(),
+            written,
+            unwritten: Changes::new(),
+            is_first_sync,
+        })
+    }
+
+    pub fn is_first_sync(&self) -> bool {
+        self.is_first_sync
+    }
+
+    pub fn get(&self, name: &str) -> Option<Agreed> {
+        let [source, destination] = self.orient((*self.written.get(name)?)?);
+        Some(Agreed { source, destination })
+    }
+
+    pub fn names(&self) -> impl Iterator<Item = &String> {
+        self.written.keys()
+    }
+
+    /// `None` forgets the name.
+    pub fn note(&mut self, name: &str, agreed: Option<Agreed>) {
+        if self.get(name) != agreed || self.unwritten.contains_key(name) {
+            self.unwritten.insert(name.into(), agreed.map(|it| self.orient([it.source, it.destination])));
+        }
+    }
+
+    /// Makes what was noted durable.
+    pub fn flush(&mut self) -> Result<()> {
+        let flushed = self.sync_destination().and_then(|()| self.write());
+        flushed.with_context(|| format!("cannot write {}", self.path.display()))
+    }
+
+    fn sync_destination(&self) -> io::Result<()> {
+        let Some(top) = &self.local_destination else { return Ok(()) };
+        let parents = self.unwritten.keys().map(|name| folders_above(name).last().unwrap_or_default());
+        for parent in parents.collect::<BTreeSet<_>>() {
+            // A folder that has been removed since has nothing left to sync. The dot rules out a pipe.
+            if let Ok(folder) = File::open(top.join(parent).join(".")) {
+                folder.sync_all().or_else(ignore_unsupported)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn write(&mut self) -> io::Result<()> {
+        self.written.extend(self.unwritten.clone());
+        // After a write that fails part way, nothing may be appended.
+        if std::mem::replace(&mut self.needs_rewrite, true) {
+            let draft = self.path.with_extension("new");
+            append(File::create(&draft)?, &self.written)?;
+            fs::rename(draft, &self.path)?;
+            File::open(self.path.with_file_name(""))?.sync_all()?;
+        } else if !self.unwritten.is_empty() {
+            append(File::options().append(true).open(&self.path)?, &self.unwritten)?;
+        }
+        self.needs_rewrite = false;
+        self.unwritten.clear();
+        Ok(())
+    }
+
+    fn orient(&self, [first, second]: [State; 2]) -> [State; 2] {
+        if self.is_reversed { [second, first] } else { [first, second] }
+    }
+}
+
+fn append(mut file: File, changes: &Changes) -> io::Result<()> {
+    let body = encode(changes);
+    file.write_all(&encode(&(Hash::of_bytes(&body), body)))?;
+    file.sync_data()
+}
+
+/// The first changes in `bytes`, unless they are torn or damaged, and the bytes after them.
+fn decode(mut bytes: &[u8]) -> Option<(Changes, &[u8])> {
+    let (checksum, body): (Hash, Vec<u8>) = borsh::BorshDeserialize::deserialize(&mut bytes).ok()?;
+    let changes = borsh::from_slice(&body).ok().filter(|_| Hash::of_bytes(&body) == checksum)?;
+    Some((changes, bytes))
+}
+
+/// Some network file systems cannot sync a folder.
+fn ignore_unsupported(error: io::Error) -> io::Result<()> {
+    match error.kind() {
+        io::ErrorKind::InvalidInput | io::ErrorKind::Unsupported => Ok(()),
+        _ => Err(error),
+    }
+}
+
+/// The same for every way to spell a folder, and another for a new project with an old name.
+async fn identity(desk: &Desk, place: &Place) -> Result<Vec<u8>> {
+    Ok(match place {
+        Place::Keel(folder) => encode(&("keel", desk.key(&folder.join("")).await?)),
+        Place::Local(top) => {
+            encode(&("local", resolve(&std::path::absolute(top)?).as_os_str().as_encoded_bytes()))
+        }
+        Place::Standard => unreachable!("a sync is between folders"),
+    })
+}
+
+/// Resolves the links in as much of an absolute path as exists.
+fn resolve(path: &Path) -> PathBuf {
+    path.canonicalize().unwrap_or_else(|_| match path.parent().zip(path.file_name()) {
+        Some((parent, name)) => resolve(parent).join(name),
+        None => path.into(),
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use keel_proof::content::Content;
+
+    use super::*;
+    use crate::commands::user::folder::{Attributes, Kind};
+
+    fn agreed(source: &[u8], destination: &[u8]) -> Option<Agreed> {
+        let state = |bytes| State {
+            attributes: Attributes::bare(Kind::File),
+            content: Content::of_chunk(bytes),
+            stamp: None,
+        };
+        Some(Agreed { source: state(source), destination: state(destination) })
+    }
+
+    #[test]
+    fn a_record_that_is_cut_anywhere_keeps_its_earlier_flushes_and_takes_more() {
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join("record");
+        let open = |is_reversed| Record::load(path.clone(), is_reversed, None).unwrap();
+        let note = |name| {
+            let mut record = open(false);
+            record.note(name, agreed(b"here", b"there"));
+            record.flush().unwrap();
+            fs::read(&path).unwrap()
+        };
+        let (first, both) = (note("a"), note("b"));
+        for length in (first.len()..both.len()).step_by(13) {
+            fs::write(&path, &both[..length]).unwrap();
+            note("c");
+            let record = open(true);
+            assert_eq!(record.names().collect::<Vec<_>>(), ["a", "c"]);
+            assert_eq!(record.get("a"), agreed(b"there", b"here"));
+        }
+    }
+}

@@ -1,0 +1,67 @@
+//! `keel verify --local`: whether what is on this machine would come back from Keel.
+
+use std::path::Path;
+
+use anyhow::Result;
+use futures_util::{StreamExt, stream};
+
+use super::AT_ONCE;
+use crate::commands::user::desk::{Desk, Stored};
+use crate::commands::user::folder::{Entry, Kind, Listing, LocalEntry, LocalPath, Unstorable};
+
+const EXECUTABLE: u32 = 0o111;
+
+pub struct Unsaved {
+    pub path: LocalPath,
+    pub why: String,
+}
+
+/// Compares the bytes of one file that the user named.
+pub async fn check_file(desk: &Desk, path: &Path, saved: &Stored) -> Result<Option<Unsaved>> {
+    let is_same = if saved.attributes().kind == Kind::Link {
+        let link = LocalEntry::at(&LocalPath::typed(path)?)?.map(Entry::Local);
+        match link {
+            Some(link) => link.shared_content(&Entry::Keel(saved.clone()), desk).await?.is_some(),
+            None => false,
+        }
+    } else {
+        desk.user.matches_file(&saved.key, saved.content, path).await?
+    };
+    Ok((!is_same).then(|| Unsaved { path: LocalPath::top(path), why: "Keel holds something else".into() }))
+}
+
+pub async fn check_folder(desk: &Desk, local: Listing, saved: &Listing) -> Result<Vec<Unsaved>> {
+    let unstorable = |Unstorable { path, why, .. }| Unsaved { path, why: format!("cannot be stored: {why}") };
+    let mut unsaved: Vec<_> = local.unstorable.into_iter().map(unstorable).collect();
+    let check = async |(name, entry): (String, Entry)| (difference(desk, &name, &entry, saved).await, entry);
+    let mut checks = stream::iter(local.entries).map(check).buffered(AT_ONCE);
+    while let Some((why, entry)) = checks.next().await {
+        if let (Some(why), Entry::Local(local)) = (why?, entry) {
+            unsaved.push(Unsaved { path: local.path, why: why.into() });
+        }
+    }
+    Ok(unsaved)
+}
+
+/// How a download of `name` would differ from `local`. Folders' times are not compared, since any
+/// temporary file moves them, and neither are the top's permissions, which a download may leave alone.
+async fn difference(desk: &Desk, name: &str, local: &Entry, saved: &Listing) -> Result<Option<&'static str>> {
+    if name.is_empty() {
+        return Ok(None);
+    }
+    let other_kind = name.strip_suffix('/').map_or_else(|| format!("{name}/"), str::to_owned);
+    let Some(in_keel) = saved.entries.get(name) else { return Ok(Some("it is not in Keel")) };
+    let (here, there) = (local.attributes(), in_keel.attributes());
+    let is_program = here.kind == Kind::File && here.mode.is_some_and(|mode| mode & EXECUTABLE != 0);
+    Ok(if saved.entries.contains_key(&other_kind) {
+        Some("Keel holds both a file and a folder of this name, and only one can come back")
+    } else if local.shared_content(in_keel, desk).await?.is_none() {
+        Some("Keel holds something else")
+    } else if here.mode_differs(there) || is_program && there.mode.is_none() {
+        Some("Keel has other permissions for it")
+    } else if here.time_differs(there) && !local.is_folder() {
+        Some("Keel has another modification time for it")
+    } else {
+        None
+    })
+}

@@ -1,0 +1,234 @@
+//! `keel sync` never destroys newer work, and never takes a new version for an old one.
+
+use std::fs;
+use std::process::Stdio;
+
+use keel_proof::Hash;
+use rustix::process::Signal;
+
+use crate::harness::{Cluster, Process, eventually};
+use crate::projects::Shell;
+
+const CHANGED: &str = "left alone, because it has changed at the destination";
+const NEVER_COPIED: &str = "no sync has copied it";
+
+fn noise(seed: u8, megabytes: u32) -> Vec<u8> {
+    (0..megabytes * 31_250).flat_map(|index| Hash::of("noise", &(seed, index)).0).collect()
+}
+
+fn text(shell: &Shell, name: &str) -> String {
+    String::from_utf8(shell.read(name).unwrap()).unwrap()
+}
+
+/// Starts the first sync of two folders, and pauses it once it has made its plan, which it shows by
+/// writing its record. It may have got any distance past that point.
+fn paused_after_its_plan(shell: &Shell, arguments: &str) -> Process {
+    let records = || {
+        let files = fs::read_dir(shell.profile.folder().join("syncs")).into_iter().flatten();
+        files.filter(|file| file.as_ref().unwrap().path().extension().is_none()).count()
+    };
+    let before = records();
+    let mut command = shell.command(&format!("sync --timeout 100 {arguments}"));
+    let sync = Process(command.stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap());
+    eventually("the sync has its plan", || records() > before);
+    sync.signal(Signal::STOP);
+    sync
+}
+
+fn resume(mut sync: Process) -> Option<i32> {
+    sync.signal(Signal::CONT);
+    sync.0.wait().unwrap().code()
+}
+
+#[test]
+fn a_change_at_the_destination_is_left_alone_in_either_direction() {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    shell.script("mkdir d; echo mine > d/paper; echo 1 > d/other; keel sync d keel://demo/d");
+    shell.script("echo colleague | keel cp - keel://demo/d/paper");
+    shell.fails("sync d keel://demo/d", 4, CHANGED);
+    // The source is now the newer of the two, and the colleague's work is still not its to replace.
+    shell.script("echo mine again > d/paper; echo 2 > d/other");
+    shell.fails("sync -n d keel://demo/d", 4, CHANGED);
+    shell.fails("sync ./d/ keel://demo/d/", 4, CHANGED);
+    assert_eq!(shell.run("cat keel://demo/d/paper keel://demo/d/other"), "colleague\n2\n");
+
+    shell.script("keel sync keel://demo/d e; echo \"a day's work\" > e/paper; touch -d @1 e/paper");
+    shell.fails("sync keel://demo/d e", 4, CHANGED);
+    assert_eq!(text(&shell, "e/paper"), "a day's work\n");
+    // One record serves both directions, so the edit goes up although its time is old.
+    shell.run("sync e keel://demo/d");
+    assert_eq!(shell.run("cat keel://demo/d/paper"), "a day's work\n");
+
+    shell.script("chmod 600 e/other");
+    shell.fails("sync keel://demo/d e", 4, CHANGED);
+    shell.run("sync --force d keel://demo/d");
+    shell.run("sync --force keel://demo/d e");
+    shell.run("verify -r keel://demo/d --local e");
+    assert_eq!(text(&shell, "e/paper"), "mine again\n");
+
+    shell.script("keel sync keel://demo/d keel://demo/mirror; echo x | keel cp - keel://demo/mirror/paper");
+    shell.fails("sync keel://demo/d keel://demo/mirror", 4, CHANGED);
+}
+
+#[test]
+fn a_file_that_no_sync_has_copied_is_replaced_only_if_it_is_older() {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    shell.script(
+        "mkdir up down; echo source | tee up/older > up/newer; touch -d 2001-01-01 up/newer
+         echo theirs > theirs; touch -d 1999-01-01 theirs
+         keel cp theirs keel://demo/s/older; keel cp theirs keel://demo/s/newer; touch -d tomorrow up/older",
+    );
+    shell.fails("sync up keel://demo/s", 4, NEVER_COPIED);
+    assert_eq!(shell.run("cat keel://demo/s/older keel://demo/s/newer"), "source\ntheirs\n");
+
+    shell.script("echo local | tee down/older > down/newer; touch -d 1990-01-01 down/older");
+    shell.fails("sync keel://demo/s down", 4, NEVER_COPIED);
+    assert_eq!([text(&shell, "down/older"), text(&shell, "down/newer")], ["source\n", "local\n"]);
+}
+
+#[test]
+fn delete_spares_what_is_new_or_changed_at_the_destination() {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    shell.script(
+        "mkdir -p up/sub; for name in kept plain sub/plain sub/edited; do echo 1 > up/$name; done
+         keel sync up keel://demo/s; keel sync keel://demo/s down; rm -r up/plain up/sub
+         echo 2 | keel cp - keel://demo/s/sub/edited; echo 2 | keel cp - keel://demo/s/added; touch up/kept",
+    );
+    shell.fails("sync --delete up keel://demo/s", 4, CHANGED);
+    assert_eq!(shell.run("ls -r keel://demo/s"), "s/added\ns/kept\ns/sub/edited\n");
+    shell.run("sync --delete --force up keel://demo/s");
+    assert_eq!(shell.run("ls -r keel://demo/s"), "s/kept\n");
+
+    shell.script("echo 3 > down/sub/edited; echo 3 > down/added; touch -d @1 down/added; touch down/plain");
+    shell.fails("sync --delete keel://demo/s down", 4, CHANGED);
+    assert_eq!(shell.script("find down -type f | sort"), "down/added\ndown/kept\ndown/sub/edited\n");
+
+    // On a first sync, only what is older than the source goes.
+    shell.script("mkdir first; touch -d @1 first/old; touch -d tomorrow first/new");
+    shell.fails("sync --delete keel://demo/s first", 4, NEVER_COPIED);
+    assert_eq!(shell.script("ls first"), "kept\nnew\n");
+}
+
+#[test]
+fn a_delete_in_keel_is_not_undone_but_a_missing_local_file_is_fetched_again() {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    shell.script("mkdir d; echo 1 | tee d/a > d/b; keel sync d keel://demo/d; keel rm keel://demo/d/a");
+    shell.fails("sync d keel://demo/d", 4, "deleted in Keel");
+    shell.script("rm d/b; keel sync keel://demo/d d; test -f d/b");
+    shell.script(
+        "keel rm -r keel://demo/d; keel sync d keel://demo/d; keel verify -r keel://demo/d --local d",
+    );
+}
+
+#[test]
+fn the_same_size_and_time_hide_no_new_version() {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    for version in 1..=2 {
+        shell.write("f", noise(version, 2));
+        shell.script("touch -d @1 f; keel cp f keel://demo/s/f; keel sync keel://demo/s copy; cmp f copy/f");
+    }
+    // The record now has this file's stamp, which a write in place must not keep.
+    shell.write("copy/f", noise(3, 2));
+    shell.script("touch -d @1 copy/f; keel sync copy keel://demo/s; keel cat keel://demo/s/f | cmp - copy/f");
+}
+
+#[test]
+fn a_file_can_become_a_folder_and_a_folder_a_file() {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    shell.script(
+        "mkdir -p up/folder/deep; echo 1 | tee up/file up/edited > up/folder/deep/a
+         keel sync up keel://demo/s; keel sync keel://demo/s down; echo mine > down/edited
+         rm -r up/*; mkdir up/file up/edited; echo 2 | tee up/file/a up/edited/a > up/folder",
+    );
+    shell.fails("sync up keel://demo/s", 4, "has a folder of that name");
+    assert_eq!(shell.run("ls -r keel://demo/s"), "s/edited/a\ns/file/a\ns/folder/deep/a\n");
+    shell.run("sync --delete up keel://demo/s");
+    assert_eq!(shell.run("ls -r keel://demo/s"), "s/edited/a\ns/file/a\ns/folder\n");
+
+    shell.fails("sync --delete keel://demo/s down", 4, CHANGED);
+    assert_eq!(shell.script("cat down/edited down/file/a down/folder"), "mine\n2\n2\n");
+    shell.script("keel sync --force keel://demo/s down; diff -r up down");
+}
+
+/// Each race is run again until the other writer has got in between the plan and the change. That
+/// writer's work must survive every attempt.
+#[test]
+fn a_write_that_races_with_a_sync_survives() {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    let mut attempts = 0..;
+    eventually("a save races with an upload", || {
+        let at = attempts.next().unwrap();
+        shell.script(&format!(
+            "for name in large stray; do echo old | keel cp - keel://demo/{at}/$name; done"
+        ));
+        shell.write("up/large", noise(at, 8));
+        shell.script("touch -d tomorrow up/large");
+        let sync = paused_after_its_plan(&shell, &format!("--delete up keel://demo/{at}"));
+        shell.script(&format!(
+            "for name in large stray; do echo new | keel cp - keel://demo/{at}/$name; done"
+        ));
+        let code = resume(sync);
+        assert!(shell.run(&format!("cat keel://demo/{at}/large keel://demo/{at}/stray")) == "new\nnew\n");
+        code == Some(4)
+    });
+    shell.run("cp -r up keel://demo/source");
+    eventually("an edit races with a download", || {
+        let at = attempts.next().unwrap();
+        shell.script(&format!("mkdir {at}; touch -d @1 {at}/large {at}/stray"));
+        let sync = paused_after_its_plan(&shell, &format!("--delete keel://demo/source {at}"));
+        // A file system has no conditional rename, so an edit in the instant after the check is not seen.
+        let sizes = shell.script(&format!("find {at} -type f -size +7000k"));
+        if !sizes.is_empty() {
+            return false;
+        }
+        shell.script(&format!("echo new | tee {at}/large > {at}/stray"));
+        assert_eq!(resume(sync), Some(4));
+        assert!(
+            shell.script(&format!("cat {at}/large {at}/stray; ls -A {at}")) == "new\nnew\nlarge\nstray\n"
+        );
+        true
+    });
+}
+
+#[test]
+fn a_sync_that_is_killed_or_run_twice_at_once_loses_nothing() {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    (0..200).for_each(|index| shell.write(&format!("up/{}/{index}", index % 7), [index]));
+    shell.write("up/large", noise(0, 16));
+    drop(paused_after_its_plan(&shell, "up keel://demo/s"));
+    // The killed sync's saves may still apply, which the next sync may see as a race.
+    eventually("the upload is complete", || {
+        shell.command("sync up keel://demo/s").output().unwrap().status.success()
+    });
+    shell.run("verify -r keel://demo/s --local up");
+
+    let mut attempts = 0..;
+    let mut down = String::new();
+    eventually("a download is killed half way", || {
+        down = format!("down{}", attempts.next().unwrap());
+        let mut command = shell.command(&format!("sync keel://demo/s {down}"));
+        let mut sync = Process(command.stdout(Stdio::null()).spawn().unwrap());
+        let has_draft = || {
+            let files = fs::read_dir(shell.path(&down)).into_iter().flatten();
+            files.flatten().any(|file| file.file_name().as_encoded_bytes().starts_with(b".keel-"))
+        };
+        eventually("it is under way", || has_draft() || sync.0.try_wait().unwrap().is_some());
+        drop(sync);
+        has_draft()
+    });
+    // What the download left is no file of the user's.
+    shell.script(&format!("keel cp -r {down} keel://demo/t; ! keel ls -r keel://demo/t | grep keel-"));
+    let sync = format!("keel sync keel://demo/s {down}");
+    shell.script(&format!("{sync} & first=$!; {sync}; wait $first; diff -r up {down}"));
+
+    shell.script(&format!("echo edited > {down}/0/0"));
+    shell.fails(&format!("sync keel://demo/s {down}"), 4, CHANGED);
+}

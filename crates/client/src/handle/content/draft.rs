@@ -1,0 +1,81 @@
+//! A download in progress: a hidden file that takes the final name only when it is complete.
+
+use std::ffi::{OsStr, OsString};
+use std::fs::{File, TryLockError};
+use std::io;
+use std::os::fd::OwnedFd;
+
+use keel_proof::Hash;
+use rustix::fs::{AtFlags, FileType, Mode, OFlags};
+use rustix::io::Errno;
+
+const PREFIX: &str = ".keel-";
+const SUFFIX: &str = ".part";
+const HASH_DIGITS: usize = 16;
+
+/// A locked, hidden file beside the file that it will replace. A dropped draft stays on the disk, so
+/// that the next download can resume it. Names are resolved in the open folder, and never through a link.
+pub struct Draft {
+    folder: OwnedFd,
+    name: OsString,
+    file: File,
+}
+
+impl Draft {
+    /// Opens or creates the draft for `name`. A new draft has `mode`, less the umask.
+    pub fn open(folder: OwnedFd, name: &OsStr, mode: u32) -> io::Result<Self> {
+        let hidden = Self::hidden_name(name);
+        let flags = OFlags::RDWR | OFlags::CREATE | OFlags::NOFOLLOW | OFlags::CLOEXEC;
+        let open = || rustix::fs::openat(&folder, &hidden, flags, Mode::from_raw_mode(mode as _));
+        let file = File::from(match open() {
+            // A download that was killed just before its rename may have left the draft read-only.
+            Err(Errno::ACCESS) => {
+                let writable = Mode::RUSR | Mode::WUSR;
+                rustix::fs::chmodat(&folder, &hidden, writable, AtFlags::empty()).or(Err(Errno::ACCESS))?;
+                open()?
+            }
+            opened => opened?,
+        });
+        let in_use = || io::Error::other("another download is writing to it");
+        file.try_lock().map_err(|error| match error {
+            TryLockError::WouldBlock => in_use(),
+            TryLockError::Error(error) => error,
+        })?;
+        // The last holder of the lock may have given the file its final name since it was opened here.
+        let opened = rustix::fs::fstat(&file)?;
+        let named = rustix::fs::statat(&folder, &hidden, AtFlags::SYMLINK_NOFOLLOW);
+        if !named.is_ok_and(|named| named.st_ino == opened.st_ino) {
+            return Err(in_use());
+        }
+        if !FileType::from_raw_mode(opened.st_mode).is_file() || opened.st_nlink != 1 {
+            return Err(io::Error::other(format!("{hidden} beside it is not a download; remove that file")));
+        }
+        Ok(Self { folder, name: name.to_owned(), file })
+    }
+
+    pub fn file(&self) -> &File {
+        &self.file
+    }
+
+    /// Gives the draft its final name, in place of any file or link of that name. Sync the file first.
+    pub fn publish(&self) -> io::Result<()> {
+        Ok(rustix::fs::renameat(&self.folder, Self::hidden_name(&self.name), &self.folder, &self.name)?)
+    }
+
+    /// Removes the draft. A failure only leaves a hidden file behind.
+    pub fn discard(self) {
+        _ = rustix::fs::unlinkat(&self.folder, Self::hidden_name(&self.name), AtFlags::empty());
+    }
+
+    /// The name of the draft for `name`. It is short enough for any file system.
+    pub fn hidden_name(name: &OsStr) -> String {
+        format!("{PREFIX}{:.HASH_DIGITS$}{SUFFIX}", Hash::of_bytes(name.as_encoded_bytes()))
+    }
+
+    /// Whether a name is that of some draft. Case is ignored, since some file systems ignore it.
+    pub fn is_hidden_name(name: &str) -> bool {
+        let name = name.to_ascii_lowercase();
+        let hash = name.strip_prefix(PREFIX).and_then(|rest| rest.strip_suffix(SUFFIX));
+        hash.is_some_and(|hash| hash.len() == HASH_DIGITS && hash.bytes().all(|it| it.is_ascii_hexdigit()))
+    }
+}
