@@ -4,6 +4,7 @@ use keel_client::{Pick, Recency};
 use keel_proof::{Key, Right, SecretKey};
 
 use crate::harness::{Cluster, eventually, fails, succeeds};
+use crate::projects::Shell;
 use crate::writers::Writers;
 
 #[test]
@@ -41,6 +42,24 @@ fn a_project_splits_under_writes_and_stays_one_project() {
     rights_and_the_ledger_span_every_ring(&cluster);
     certificates_reach_every_ring(&cluster);
     a_quota_is_divided_among_the_rings(&cluster);
+}
+
+#[test]
+fn a_user_who_began_between_two_splits_exports_certificates_of_every_ring() {
+    let cluster = Cluster::start();
+    let (owner, latecomer) = (Shell::new(&cluster), Shell::stranger(&cluster));
+    owner.run(&format!("share demo {}", latecomer.profile.key().public()));
+    for path in ["a", "f", "z"] {
+        owner.run(&format!("cp keel://demo/hello.txt keel://demo/{path}"));
+    }
+    for at in ["e", "g"] {
+        owner.run(&format!("admin split --at demo/{at} --yes"));
+        latecomer.run("cat keel://demo/z");
+    }
+    for path in ["a", "f", "z"] {
+        latecomer.run(&format!("certificate export keel://demo/{path} {path}.cert"));
+        latecomer.run(&format!("certificate check {path}.cert"));
+    }
 }
 
 fn a_quota_is_divided_among_the_rings(cluster: &Cluster) {
