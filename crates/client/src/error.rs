@@ -2,20 +2,22 @@
 
 use std::{fmt, io, time::Duration};
 
-use keel_proof::{Height, Invalid, Refusal, RequestKey, RingId, ServerId, VersionNumber};
+use keel_proof::{Height, Invalid, Refusal, RingId, ServerId, VersionNumber};
 use keel_wire::reply::Declined;
+
+use crate::Ticket;
 
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
     /// The update may yet apply. Submit it again, or ask for it by its key.
     #[error("not known to be saved, and it may yet apply (request {request}): {account}")]
-    Unknown { request: RequestKey, account: Account },
+    Unknown { request: Ticket, account: Account },
     /// Certified: the request's lifetime ended before the ring took it.
     #[error("the request expired and will never apply; it is safe to make a new one")]
     Expired,
-    /// Some of the rings of a split project have taken the change, and the rest still work as before it.
+    /// A change to a whole project was cut short. Each of its rings has either taken the change or works as before.
     #[error(
-        "the change has reached only some of the project's rings; run the same command again to finish it: {0}"
+        "the change may not have reached all of the project's rings; run the same command again to finish it: {0}"
     )]
     Unfinished(Box<Error>),
     /// Nothing was submitted.
@@ -121,6 +123,11 @@ impl Error {
             Self::Unverified(_) | Self::Rewound { .. } => Class::Unverified,
             Self::Io { .. } => Class::Local,
         }
+    }
+
+    /// For the first request of a change to a whole project. Its outcome alone says nothing of the other rings.
+    pub(crate) fn unfinished_if_unknown(self) -> Self {
+        if matches!(self, Self::Unknown { .. }) { self.unfinished() } else { self }
     }
 
     pub(crate) fn unfinished(self) -> Self {

@@ -33,6 +33,7 @@ mod error;
 mod handle;
 mod keeper;
 mod profile;
+mod ticket;
 
 pub use crate::core::{Prepared, Recency};
 pub use certified::Certified;
@@ -40,3 +41,4 @@ pub use error::{Account, Class, Error, Trouble, Witness};
 pub use handle::{Client, Draft, File, Page, Paging, Pick, Staged, User, WHOLE};
 pub use keeper::Keeper;
 pub use profile::{HOME_VARIABLE, Profile};
+pub use ticket::Ticket;

@@ -155,7 +155,7 @@ fn a_certificate_is_checked_with_every_server_dead_and_no_change_to_it_passes() 
 }
 
 #[test]
-fn an_unknown_outcome_can_be_asked_for_again() {
+fn an_unknown_outcome_can_be_asked_for_again_but_only_of_its_own_file() {
     let mut cluster = Cluster::start();
     succeeds(&mut cluster.keel(&["cp", "keel://demo/hello.txt", "note"]));
     cluster.kill(&RING[1..]);
@@ -167,6 +167,11 @@ fn an_unknown_outcome_can_be_asked_for_again() {
     eventually("the outcome is known", || answer() != Some(5));
     let exists = cluster.keel(&["stat", "keel://demo/note"]).output().unwrap().status.code();
     assert!(answer() == exists && matches!(exists, Some(0 | 3)));
+
+    succeeds(&mut cluster.keel(&["project", "create", "elsewhere", "--home", "tokyo"]));
+    for other in ["keel://demo/never-written", "keel://elsewhere/note"] {
+        crate::harness::fails(&mut cluster.keel(&["outcome", other, ask[2]]), 2, "not for this file");
+    }
 }
 
 #[test]

@@ -115,6 +115,6 @@ impl Errand for AtTheGate {
         let members: Vec<_> =
             ring.iter().flat_map(|ring| turn.knowledge.committee(*ring).servers()).collect();
         let account = Troubles::default().account(turn.knowledge, members);
-        Error::Unknown { request: self.0.request_key(), account }
+        Error::Unknown { request: self.0.ticket(), account }
     }
 }

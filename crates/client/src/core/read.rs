@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use keel_proof::content::Slice;
 use keel_proof::limits::OUTCOME_RETENTION;
-use keel_proof::{Answer, Blob, Epoch, Found, Freshness, Hash, Invalid, Key, Query, RequestKey};
+use keel_proof::{Answer, Blob, Epoch, Found, Freshness, Hash, Invalid, Key, Query};
 use keel_proof::{RingId, ServerId, Time, Version};
 use keel_wire::Message;
 use keel_wire::reply::{Declined, Reply};
@@ -16,7 +16,7 @@ use keel_wire::tree::{self, Span, ToTree};
 use super::errand::Turn;
 use super::search::{Question, Search};
 use super::{Done, Floor, Reading, Recency, Session};
-use crate::{Account, Certified, Error, Trouble};
+use crate::{Account, Certified, Error, Ticket, Trouble};
 
 pub(crate) struct Read {
     session: Session,
@@ -135,7 +135,7 @@ impl Question for Read {
                 let (found, evidence) = self.verify(turn, from, &self.query, answer, freshness)?.split();
                 let bytes = self.bytes(&found, slice)?;
                 Ok(self.witness(turn, &evidence).and_then(|()| match self.query {
-                    Query::Outcome(request) => recalled(request, &found, evidence),
+                    Query::Outcome(request) => recalled(Ticket::new(&self.key, request), &found, evidence),
                     _ => Ok(Done::Read(evidence.with(Reading { found, bytes }))),
                 }))
             }
@@ -157,18 +157,20 @@ impl Question for Read {
     fn unanswered(&self, turn: &Turn, account: Account) -> Error {
         match (turn.knowledge.check_kept(self.ring, self.floor), &self.query) {
             (Err(loss), _) => loss,
-            (_, &Query::Outcome(request)) => Error::Unknown { request, account },
+            (_, &Query::Outcome(request)) => {
+                Error::Unknown { request: Ticket::new(&self.key, request), account }
+            }
             _ => account.into_failed_read(),
         }
     }
 }
 
 /// A missing outcome means "never" only after the request's expiry, and before outcomes are pruned.
-fn recalled(request: RequestKey, found: &Found, evidence: Certified<()>) -> Result<Done, Error> {
-    let time = evidence.certificate.head.time;
+fn recalled(ticket: Ticket, found: &Found, evidence: Certified<()>) -> Result<Done, Error> {
+    let (request, time) = (ticket.request, evidence.certificate.head.time);
     match found {
         Found::Outcome(Some(outcome)) => Ok(Done::Updated(evidence.with(*outcome))),
         _ if request.expires < time && time < request.expires + OUTCOME_RETENTION => Err(Error::Expired),
-        _ => Err(Error::Unknown { request, account: Account::default() }),
+        _ => Err(Error::Unknown { request: ticket, account: Account::default() }),
     }
 }

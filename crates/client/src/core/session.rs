@@ -12,7 +12,7 @@ use keel_proof::{Request, RequestKey, RingId, SecretKey, SignedRequest, Time};
 use keel_wire::ring::Update;
 use parking_lot::Mutex;
 
-use crate::Error;
+use crate::{Error, Ticket};
 
 /// Half of what a ring allows, so that this machine's clock may be off by most of a minute either way.
 const LIFETIME: Duration = Duration::from_secs(REQUEST_LIFETIME.as_secs() / 2);
@@ -119,6 +119,10 @@ impl Prepared {
     /// The request's id, and the expiry under which the ring keeps its outcome.
     pub fn request_key(&self) -> RequestKey {
         self.key
+    }
+
+    pub fn ticket(&self) -> Ticket {
+        Ticket::new(&self.request().key, self.key)
     }
 
     pub fn request(&self) -> &Request {

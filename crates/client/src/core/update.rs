@@ -365,6 +365,6 @@ impl Errand for Update {
         let awaited = committee.servers().filter(|server| !self.tally.has_voted(*server));
         let mut account = self.troubles.account(turn.knowledge, awaited);
         account.signatures = Some((self.tally.best(), committee.quorum())).filter(|(found, _)| *found > 0);
-        Error::Unknown { request: self.prepared.request_key(), account }
+        Error::Unknown { request: self.prepared.ticket(), account }
     }
 }

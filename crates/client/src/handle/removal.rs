@@ -31,7 +31,9 @@ impl User {
         match self.freeze_and_commit(name, project, history).await {
             Ok(()) => _ = self.import_removal(&rings).await.map_err(Error::unfinished)?,
             // A commit that went unanswered may have applied, and then the cancellation comes too late.
-            Err(error) if self.cancel_removal(&rings).await.ok() != Some(Fate::Removed) => return Err(error),
+            Err(error) if self.cancel_removal(&rings).await.ok() != Some(Fate::Removed) => {
+                return Err(error.unfinished_if_unknown());
+            }
             Err(_) => {}
         }
         self.client.look_up_project(name, Recency::NEVER_BACKWARD).await.map(drop)

@@ -25,7 +25,7 @@ impl User {
         project: ProjectId,
         changes: Vec<Setting>,
     ) -> Result<Certified<Outcome>, Error> {
-        let decided = self.submit(&self.prepare(Key::new(project, ""), Op::Configure(changes))?).await?;
+        let decided = self.decide(project, Op::Configure(changes)).await?;
         if decided.saved().is_ok() && decided.next_part(project).is_some() {
             self.copy_settings(project).await.map_err(Error::unfinished)?;
         }
@@ -34,13 +34,16 @@ impl User {
 
     /// Sets users' rights in a project that this user owns. `None` takes a right away.
     pub async fn share(&self, project: ProjectId, grants: Vec<Grant>) -> Result<Certified<Outcome>, Error> {
-        let op = Op::Share { grants: grants.clone() };
-        let decided = self.submit(&self.prepare(Key::new(project, ""), op)?).await?;
+        let decided = self.decide(project, Op::Share { grants: grants.clone() }).await?;
         let mut next = decided.next_part(project).filter(|_| decided.saved().is_ok());
         while let Some(key) = next {
             next = self.copy_rights(&key, &grants).await.map_err(Error::unfinished)?.next_part(project);
         }
         Ok(decided)
+    }
+
+    async fn decide(&self, project: ProjectId, op: Op) -> Result<Certified<Outcome>, Error> {
+        self.submit(&self.prepare(Key::new(project, ""), op)?).await.map_err(Error::unfinished_if_unknown)
     }
 
     /// The first ring gets a copy too. That gives it its part of the quota, and shows that its settings were still

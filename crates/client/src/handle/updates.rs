@@ -7,12 +7,12 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use bytes::Bytes;
-use keel_proof::{Blob, Condition, Key, Metadata, Op, Order, Outcome, ProjectId, Refusal, RequestKey};
+use keel_proof::{Blob, Condition, Invalid, Key, Metadata, Op, Order, Outcome, ProjectId, Refusal};
 
 use super::User;
 use super::reads::READ_PATIENCE;
 use crate::core::{Done, Operation};
-use crate::{Certified, Error, Prepared};
+use crate::{Certified, Error, Prepared, Ticket};
 
 pub(super) const UPDATE_PATIENCE: Duration = Duration::from_secs(30);
 
@@ -70,7 +70,13 @@ impl User {
     }
 
     /// What became of a request on this file. [`Error::Expired`] is proof that it never applies.
-    pub async fn recall(&self, key: &Key, request: RequestKey) -> Result<Certified<Outcome>, Error> {
+    pub async fn recall(&self, key: &Key, ticket: Ticket) -> Result<Certified<Outcome>, Error> {
+        if !ticket.is_for(key) {
+            return Err(Error::Invalid(Invalid::Malformed(
+                "that request was not for this file, or is mistyped",
+            )));
+        }
+        let request = ticket.request;
         self.run(key, Operation::Recall { key: key.clone(), request }, READ_PATIENCE).await.map(outcome)
     }
 

@@ -299,7 +299,7 @@ fn busy_is_retried_and_does_not_stop_the_clock() {
     }
     assert!((2..6).contains(&rounds));
     assert!(
-        matches!(stage.wait_for_the_end(), Error::Unknown { request, .. } if request == prepared.request_key())
+        matches!(stage.wait_for_the_end(), Error::Unknown { request, .. } if request == prepared.ticket())
     );
 }
 

@@ -1,7 +1,7 @@
 //! `keel outcome`
 
 use anyhow::Result;
-use keel_client::{Error, Recency};
+use keel_client::{Error, Recency, Ticket};
 use keel_proof::limits::{CLOCK_TOLERANCE, PAGE_ITEMS, REQUEST_LIFETIME};
 use keel_proof::{RequestKey, VersionNumber};
 use serde_json::json;
@@ -21,24 +21,28 @@ Example:
   keel outcome keel://demo/notes.txt REQUEST"
 )]
 pub struct Args {
+    /// The file that the update was for.
     #[arg(value_parser = Address::of_file)]
     address: Address,
     /// As the update's error gave it.
-    request: RequestKey,
+    request: Ticket,
 }
 
 pub async fn run(desk: &Desk, Args { address, request }: &Args) -> Result<()> {
     let number = match desk.user.recall(&desk.key(address).await?, *request).await {
-        Err(unknown @ Error::Unknown { .. }) => made_by(desk, address, request).await?.ok_or(unknown)?,
+        Err(unknown @ Error::Unknown { .. }) => {
+            made_by(desk, address, &request.request).await?.ok_or(unknown)?
+        }
         Err(Error::Expired) => {
             return Err(Error::NotFound(Error::Expired.to_string()).into());
         }
         outcome => outcome?.saved()?,
     };
-    desk.show([Line {
-        text: format!("it was saved as version {number} of {address}"),
-        json: json!({ "url": address.url(), "outcome": "saved", "version": number.0 }),
-    }])
+    let text = match number {
+        VersionNumber(0) => format!("it took effect on {address}"),
+        number => format!("it was saved as version {number} of {address}"),
+    };
+    desk.show([Line { text, json: json!({ "url": address.url(), "outcome": "saved", "version": number.0 }) }])
 }
 
 /// The ring forgets outcomes after some minutes, but a version names its request for as long as it is kept.

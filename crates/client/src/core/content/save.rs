@@ -56,7 +56,7 @@ impl Save {
     fn doubt(&self, error: Error) -> Error {
         match error {
             Error::NotStored(account) if self.prepared.has_receipts() => {
-                Error::Unknown { request: self.prepared.request_key(), account }
+                Error::Unknown { request: self.prepared.ticket(), account }
             }
             error => error,
         }

@@ -1,0 +1,46 @@
+//! The name under which a person asks later what became of an update.
+
+use std::fmt;
+use std::str::FromStr;
+
+use keel_proof::{Hash, Key, RequestKey};
+
+/// A request's key, tied to the file that the request was for. A ring keeps outcomes by request alone, so an
+/// outcome that was asked of another file would be taken for that file's, and one asked of another ring for "never".
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Ticket {
+    pub request: RequestKey,
+    file_digest: u64,
+}
+
+impl Ticket {
+    pub fn new(file: &Key, request: RequestKey) -> Self {
+        let digest = Hash::of("keel/ticket/1", &(file, request)).0;
+        Self { request, file_digest: u64::from_be_bytes(std::array::from_fn(|index| digest[index])) }
+    }
+
+    /// Also false if any part of the ticket was mistyped.
+    pub fn is_for(&self, file: &Key) -> bool {
+        *self == Self::new(file, self.request)
+    }
+}
+
+/// As a person passes it around: `ID@EXPIRY@FILE`.
+impl fmt::Display for Ticket {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}@{:016x}", self.request, self.file_digest)
+    }
+}
+
+impl FromStr for Ticket {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let parse = |(request, digest): (&str, &str)| {
+            Some(Self { request: request.parse().ok()?, file_digest: u64::from_str_radix(digest, 16).ok()? })
+        };
+        text.rsplit_once('@')
+            .and_then(parse)
+            .ok_or("a request has three parts, joined by @; copy it from the error")
+    }
+}
