@@ -15,6 +15,7 @@ mod recover;
 mod remote;
 mod split;
 mod survey;
+mod takeover;
 
 use keel_proof::RingId;
 

@@ -62,7 +62,7 @@ pub use layout::Layout;
 pub use ledger::{Ledger, Setting, Settings};
 pub use lineage::{Cut, Lineage, Succession};
 pub use mandate::{Charter, Mandate};
-pub use order::{Administrators, Command, Order, Seating, Sitter, Split};
+pub use order::{Administrators, Command, Order, Seating, SetOwner, Sitter, Split, Takeover};
 pub use pass::Pass;
 pub use placement::Placement;
 pub use possession::OfferedKey;

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::catalog::Record;
+use crate::catalog::{Project, Record};
 use crate::limits::ORDER_SIGNATURES;
 use crate::{ClusterId, Hash, Invalid, PublicKey, SecretKey, Signature, Verified, Verifier, VersionNumber};
 use crate::{Committee, Epoch, Head, Key, KeyRange, Member, RingId, ServerId, SiteId, Time};
@@ -31,6 +31,25 @@ pub enum Command {
         next: Box<Committee>,
     },
     Split(Split),
+    SetOwner(SetOwner),
+}
+
+/// A user is to become an owner of a project, whose owners may all be gone. Nobody else's right changes.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct SetOwner {
+    /// The whole record, so that an administrator with no network can check which project the id stands for.
+    pub project: Project,
+    pub owner: PublicKey,
+    pub expires: Time,
+}
+
+/// A ring's lasting note of a [`SetOwner`] that it has obeyed, which every member of the project can read.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Takeover {
+    /// The order's digest.
+    pub order: Hash,
+    pub owner: PublicKey,
+    pub time: Time,
 }
 
 /// A ring is to give its upper keys to a new ring of the same members.

@@ -10,7 +10,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use crate::{
     Blob, Certificate, Invalid, Key, KeyRange, Outcome, ProjectId, PublicKey, RequestKey, Right, Succession,
 };
-use crate::{Ledger, Verified, Version, VersionNumber, state};
+use crate::{Ledger, Takeover, Verified, Version, VersionNumber, state};
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Query {
@@ -37,6 +37,8 @@ pub enum Query {
     Right(ProjectId, PublicKey),
     /// Of the key's project. The path only picks the ring.
     Ledger(Key),
+    /// Each time that the administrators gave the key's project an owner, oldest first. The path only picks the ring.
+    Takeovers(Key),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -54,6 +56,7 @@ pub enum Found {
     /// To `Version`: it was saved once, and has expired or been erased since.
     Gone(VersionNumber),
     Ledger(Ledger),
+    Takeovers(Vec<Takeover>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -85,9 +88,11 @@ impl Query {
     /// The key whose ring to ask. An outcome is asked of the ring of its request's key.
     pub fn key(&self) -> Option<Key> {
         match self {
-            Self::Latest(key) | Self::Version(key, _) | Self::History { key, .. } | Self::Ledger(key) => {
-                Some(key.clone())
-            }
+            Self::Latest(key)
+            | Self::Version(key, _)
+            | Self::History { key, .. }
+            | Self::Ledger(key)
+            | Self::Takeovers(key) => Some(key.clone()),
             Self::List { prefix, from, .. } => Some(Key::new(prefix.project, from.max(&prefix.path))),
             Self::Right(project, _) => Some(Key::new(*project, "")),
             Self::Outcome(_) => None,
@@ -97,7 +102,9 @@ impl Query {
     /// The project that it asks about. An outcome is of none.
     pub fn project(&self) -> Option<ProjectId> {
         match self {
-            Self::Latest(key) | Self::Version(key, _) | Self::Ledger(key) => Some(key.project),
+            Self::Latest(key) | Self::Version(key, _) | Self::Ledger(key) | Self::Takeovers(key) => {
+                Some(key.project)
+            }
             Self::History { key, .. } | Self::List { prefix: key, .. } => Some(key.project),
             Self::Right(project, _) => Some(*project),
             Self::Outcome(_) => None,
@@ -107,9 +114,11 @@ impl Query {
     /// Whether a ring with this range may answer. Otherwise one that gave a file away could prove it absent.
     pub fn within(&self, range: &KeyRange) -> bool {
         match self {
-            Self::Latest(key) | Self::Version(key, _) | Self::History { key, .. } | Self::Ledger(key) => {
-                range.contains(key)
-            }
+            Self::Latest(key)
+            | Self::Version(key, _)
+            | Self::History { key, .. }
+            | Self::Ledger(key)
+            | Self::Takeovers(key) => range.contains(key),
             Self::List { prefix, from, .. } => {
                 range.contains(&Key::new(prefix.project, from.max(&prefix.path)))
             }

@@ -103,6 +103,8 @@ pub enum Op {
     Remove(Box<FreezeProof>),
     /// A writer has the catalog cancel the attempt for which a ring has frozen the project.
     CancelRemoval(Box<FreezeProof>),
+    /// Carries the administrators' order to give the project an owner. Anyone may.
+    SetOwner(Box<Mandate>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

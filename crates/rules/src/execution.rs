@@ -174,6 +174,7 @@ impl Execution {
             Op::Configure(changes) => self.configure(request, changes)?,
             Op::CopySettings { revision, settings } => self.copy_settings(request, *revision, *settings)?,
             Op::Erase(number) => return self.erase(request, *number),
+            Op::SetOwner(mandate) => self.set_owner(request, mandate)?,
             Op::Freeze(history) => self.freeze(request, *history)?,
             Op::Remove(proof) => self.remove(id, request, proof)?,
             Op::CancelRemoval(proof) => self.cancel_removal(id, request, proof)?,

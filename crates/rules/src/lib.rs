@@ -22,6 +22,7 @@ mod settings;
 mod sharing;
 mod split;
 mod sweep;
+mod takeover;
 mod weight;
 
 use std::sync::Arc;

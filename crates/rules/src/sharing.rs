@@ -40,7 +40,11 @@ impl Execution {
     }
 
     /// Where a user is named twice, the last grant counts.
-    fn change_rights(&mut self, project: ProjectId, grants: &[(PublicKey, Option<Right>)]) -> Step {
+    pub(crate) fn change_rights(
+        &mut self,
+        project: ProjectId,
+        grants: &[(PublicKey, Option<Right>)],
+    ) -> Step {
         self.set_grants(project, &grants.iter().copied().collect())?;
         Ok(self.advance_revision(project)?)
     }

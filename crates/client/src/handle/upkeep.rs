@@ -1,6 +1,6 @@
-//! How much a project holds, and erasing what it keeps.
+//! What a project holds and who was given it, and erasing what it keeps.
 
-use keel_proof::{Found, Key, Ledger, Op, Outcome, ProjectId, Query, VersionNumber};
+use keel_proof::{Found, Key, Ledger, Op, Outcome, ProjectId, Query, Takeover, VersionNumber};
 
 use super::User;
 use crate::{Certified, Error, Recency};
@@ -34,6 +34,20 @@ impl User {
         let (reading, evidence) = self.ask(key, Query::Ledger(key.clone()), None, recency).await?;
         let Found::Ledger(ledger) = reading.found else { unreachable!("a ledger was looked up") };
         Ok(evidence.with(ledger))
+    }
+
+    /// Each time that the administrators gave the project an owner, in any of its rings, oldest first.
+    pub async fn takeovers(&self, project: ProjectId, recency: Recency) -> Result<Vec<Takeover>, Error> {
+        let (mut next, mut all) = (Some(Key::new(project, "")), Vec::<Takeover>::new());
+        while let Some(key) = next {
+            let (reading, evidence) = self.ask(&key, Query::Takeovers(key.clone()), None, recency).await?;
+            let Found::Takeovers(mut here) = reading.found else { unreachable!("takeovers were looked up") };
+            here.retain(|takeover| all.iter().all(|known| known.order != takeover.order));
+            all.extend(here);
+            next = evidence.next_part(project);
+        }
+        all.sort_by_key(|takeover| takeover.time);
+        Ok(all)
     }
 
     /// Removes one old version for good. The outcome is `Absent` if it was not kept.

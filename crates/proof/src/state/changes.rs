@@ -5,7 +5,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use super::State;
 use super::schema::{self, Note, OUTCOMES, Part, REVOKED, RING, section};
 use crate::map::{Editor, MissingNode};
-use crate::{Key, Outcome, ProjectId, PublicKey, RequestKey, Right, Time, Version, encode};
+use crate::{Key, Outcome, ProjectId, PublicKey, RequestKey, Right, Takeover, Time, Version, encode};
 
 /// Reads see the changes so far. After an error from a write, it must be dropped.
 pub struct Changes {
@@ -75,6 +75,15 @@ impl Changes {
             Some(right) => self.map.insert(&rights, &user.0, &right),
             None => self.map.remove(&rights, &user.0),
         }
+    }
+
+    pub fn takeovers(&self, project: ProjectId) -> Result<Vec<Takeover>, MissingNode> {
+        Ok(self.map.get(&section(project, Part::Ledger), schema::TAKEOVERS)?.unwrap_or_default())
+    }
+
+    pub fn add_takeover(&mut self, project: ProjectId, takeover: Takeover) -> Result<(), MissingNode> {
+        let all = [self.takeovers(project)?, vec![takeover]].concat();
+        self.map.insert(&section(project, Part::Ledger), schema::TAKEOVERS, &all)
     }
 
     pub fn is_revoked(&self, user: &PublicKey) -> Result<bool, MissingNode> {

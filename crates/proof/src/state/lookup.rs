@@ -20,6 +20,9 @@ pub(super) fn answer(map: &mut Reader<impl Fetch>, range: &KeyRange, query: &Que
         }
         Query::Outcome(request) => outcome(map, request).map(Found::Outcome),
         Query::Right(project, user) => right(map, *project, user).map(Found::Right),
+        Query::Takeovers(key) => Ok(Found::Takeovers(
+            map.get(&section(key.project, Part::Ledger), schema::TAKEOVERS)?.unwrap_or_default(),
+        )),
         Query::Ledger(key) => {
             Ok(Found::Ledger(map.get(&section(key.project, Part::Ledger), &[])?.unwrap_or_default()))
         }

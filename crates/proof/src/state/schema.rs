@@ -9,6 +9,7 @@
 //! | a project's files | path | the latest `Version` |
 //! | a project's history | path, falling number | an earlier `Version` |
 //! | a project's ledger | nothing | `Ledger` |
+//! | a project's ledger | `takeovers` | every `Takeover`, oldest first |
 //! | sweeps | when it is due, project | `Sweep` |
 //!
 //! Rights have a section of their own because a stranger is shown the proof that they have none.
@@ -20,6 +21,9 @@ pub(super) const OUTCOMES: &[u8] = &[1];
 pub(super) const REVOKED: &[u8] = &[2];
 const PROJECT: u8 = 3;
 pub(super) const SWEEPS: &[u8] = &[4];
+
+/// A key in a project's ledger section.
+pub(super) const TAKEOVERS: &[u8] = b"takeovers";
 
 /// Above every key of a project: a user's key is shorter, and no path has this byte.
 pub(super) const PAST_ALL: &[u8] = &[u8::MAX; 33];

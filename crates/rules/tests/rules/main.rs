@@ -11,3 +11,4 @@ mod retention;
 mod ring;
 mod settings;
 mod splits;
+mod takeovers;

@@ -38,6 +38,7 @@ fn requests(pins: &mut Pins) {
         Op::CopyRights { revision: 1, grants: vec![(USER, Some(Right::Own))] },
         Op::Remove(freeze_proof()),
         Op::CancelRemoval(freeze_proof()),
+        Op::SetOwner(mandate()),
     ]);
     pins.variants([History::MustBeEmpty, History::Erase]);
     pins.variants([Progress::FrozenBelow("path".into()), Progress::Committed]);
@@ -57,6 +58,7 @@ fn requests(pins: &mut Pins) {
         Query::Outcome(REQUEST),
         Query::Right(PROJECT, USER),
         Query::Ledger(key()),
+        Query::Takeovers(key()),
     ]);
 }
 
@@ -86,6 +88,7 @@ fn state(pins: &mut Pins) {
         old_bytes: 7,
         next_sweep: Some(TIME),
     });
+    pins.structure(Takeover { order: HASH, owner: USER, time: TIME });
     pins.variants([Right::Read, Right::Write, Right::Own]);
     pins.variants([
         Outcome::Saved(NUMBER),
@@ -101,13 +104,14 @@ fn state(pins: &mut Pins) {
 
 fn administration(pins: &mut Pins) {
     let (name, cuts) = (|| "name".to_owned(), vec![Cut { epoch: EPOCH, height: HEIGHT }]);
+    let project = Project { id: PROJECT, name: name(), home: SITE, faults: 1, owner: USER, salt: 2 };
     pins.variants([
         Record::Administrators(administrators()),
         Record::Site(site()),
         Record::Server(server()),
         Record::Ring(plan()),
         Record::User(User { key: USER, name: name(), revoked: true }),
-        Record::Project(Project { id: PROJECT, name: name(), home: SITE, faults: 1, owner: USER, salt: 2 }),
+        Record::Project(project.clone()),
         Record::Departure(SERVER),
         Record::Announcement(Announcement { committee: committee(), cuts }),
         Record::Rotation { generation: 1, order: blob() },
@@ -121,6 +125,7 @@ fn administration(pins: &mut Pins) {
         Command::Fence { ring: RING, epoch: EPOCH },
         Command::Recover { last: Box::new(head()), next: Box::new(committee()) },
         Command::Split(Split { ring: RING, range: range(), at: Some(key()), expires: TIME }),
+        Command::SetOwner(SetOwner { project, owner: USER, expires: TIME }),
     ]);
     pins.variants([Role::Primary, Role::Secondary]);
     pins.structure(Roster { founding: founding(), amendments: vec![Record::Departure(SERVER)] });

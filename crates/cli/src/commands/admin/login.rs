@@ -1,12 +1,13 @@
-//! `keel login`
+//! `keel login` and `keel back-up-key`: getting a profile, and taking its key to another machine.
 
 use std::fs;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result};
+use borsh::{BorshDeserialize, BorshSerialize};
 use keel_admin::Invite;
 use keel_client::{Error, Profile, Recency};
-use keel_proof::{Document, Refusal, Roster, SiteId};
+use keel_proof::{Document, Refusal, RingId, Roster, SecretKey, SiteId, Succession};
 
 use super::files;
 use crate::commands::user::Options;
@@ -14,20 +15,79 @@ use crate::commands::user::desk::site_named;
 use crate::commands::user::exit::usage;
 use crate::commands::user::show::printable;
 
-/// Make your key, pin the cluster, and enrol. Your private key never leaves this machine.
+/// Make your key, pin the cluster, and enrol. Or use your own key again, from its backup.
 #[derive(clap::Args)]
 pub struct Args {
-    /// The file that an administrator sent you. With a cluster's founding.keel instead, nobody is enrolled.
-    #[arg(value_name = "INVITE")]
+    /// The file that an administrator sent you, or one from `keel back-up-key`. With a cluster's founding.keel instead, nobody is enrolled.
+    #[arg(value_name = "FILE")]
     file: PathBuf,
 }
 
+/// Write your key to a file, with which `keel login` sets up another machine, or this one again.
+#[derive(clap::Args)]
+#[command(
+    after_help = "Whoever has the file is you, so keep it as you would a password. It is not encrypted.
+
+Example:
+  keel back-up-key /media/stick/me.key"
+)]
+pub struct BackUp {
+    /// It must not exist yet.
+    file: PathBuf,
+}
+
+/// All that a profile needs in order to begin again as the same user.
+#[derive(BorshSerialize, BorshDeserialize)]
+struct KeyBackup {
+    roster: Roster,
+    /// So that the new profile never trusts a catalog whose members had been replaced already.
+    catalog: Vec<Succession>,
+    site: SiteId,
+    seed: [u8; 32],
+}
+
+impl Document for KeyBackup {
+    const KIND: &'static str = "key-backup";
+    const FORMAT: u32 = 1;
+}
+
+pub async fn back_up(BackUp { file }: &BackUp, options: &Options) -> Result<()> {
+    // It may be the only copy of some other key.
+    if file.symlink_metadata().is_ok() {
+        return usage(format!("{} exists already; choose another name", file.display()));
+    }
+    let profile = options.profile()?;
+    let client = profile.connect()?.client().clone();
+    let (roster, catalog) = (client.directory().roster(), client.catalog_successions());
+    let backup = KeyBackup { roster, catalog, site: profile.site(), seed: profile.key().seed() };
+    files::write(file, &backup.to_text())?;
+    say!(
+        "Wrote your key to {0}. Keep it secret, and off this machine. `keel login {0}` takes it.",
+        file.display()
+    );
+    Ok(())
+}
+
+/// It needs no network. `keel whoami` says whether the key is still enrolled.
+fn restore(backup: &KeyBackup, options: &Options) -> Result<()> {
+    let profile = pin(&backup.roster, Some(backup.site), Some(SecretKey::from_seed(backup.seed)), options)?;
+    let user = profile.connect()?;
+    user.client().follow(RingId::CATALOG, &backup.catalog).context("the backup is damaged")?;
+    profile.remember(&user)?;
+    say!("This profile now has the key {}. Try `keel whoami`.", user.key());
+    Ok(())
+}
+
 pub async fn run(args: &Args, options: &Options) -> Result<()> {
-    if let Some(roster) = fs::read(&args.file).ok().and_then(|text| Roster::from_text(&text).ok()) {
-        return pin(&roster, None, options).map(drop);
+    let text = fs::read(&args.file).unwrap_or_default();
+    if let Ok(roster) = Roster::from_text(&text) {
+        return pin(&roster, None, None, options).map(drop);
+    }
+    if let Ok(backup) = KeyBackup::from_text(&text) {
+        return restore(&backup, options);
     }
     let invite: Invite = files::read(&args.file)?;
-    let profile = pin(&invite.roster, Some(invite.site), options)?;
+    let profile = pin(&invite.roster, Some(invite.site), None, options)?;
     let user = profile.connect()?;
     let redeemed = invite.redeem(&user).await;
     let spent = matches!(redeemed, Err(Error::Refused(Refusal::Outdated)));
@@ -47,15 +107,25 @@ pub async fn run(args: &Args, options: &Options) -> Result<()> {
             )
         });
     }
-    say!("You are enrolled as {}. Try `keel project ls`.", printable(&enrolled.name));
+    say!(
+        "You are enrolled as {}. Try `keel project ls`, and keep your key safe with `keel back-up-key FILE`.",
+        printable(&enrolled.name)
+    );
     Ok(())
 }
 
-fn pin(roster: &Roster, suggested: Option<SiteId>, options: &Options) -> Result<Profile> {
+/// With no `key`, the profile keeps the one that it has, or gets a new one.
+fn pin(
+    roster: &Roster,
+    suggested: Option<SiteId>,
+    key: Option<SecretKey>,
+    options: &Options,
+) -> Result<Profile> {
     let (directory, folder) = (roster.clone().open()?, Profile::usual_place()?);
     let chosen = options.site.as_deref().map(|name| site_named(&directory, name)).transpose()?;
     let Some(site) = chosen.or(suggested) else { return usage("say where you work, with --site") };
-    let profile = Profile::join(&folder, roster, &Profile::key_in(&folder)?, site)?;
+    let key = key.map_or_else(|| Profile::key_in(&folder), Ok)?;
+    let profile = Profile::join(&folder, roster, &key, site)?;
     let (name, site) = (printable(&directory.founding.name), printable(&directory.site_name(site)));
     say!(
         "Pinned {name}, cluster {}.\nYou work from {site}, and your key is in {}.",

@@ -33,6 +33,7 @@ use console::{Console, Signing};
 #[derive(clap::Subcommand)]
 pub enum Command {
     Login(login::Args),
+    BackUpKey(login::BackUp),
     Status(status::Args),
     Doctor(doctor::Args),
     /// Install, change and mend a cluster.
@@ -57,6 +58,7 @@ pub enum Job {
     /// List everyone who is enrolled.
     Users,
     Revoke(users::Revoke),
+    SetOwner(users::SetOwner),
     Rotate(users::Rotate),
     Sign(keyring::Sign),
     #[command(visible_alias = "drain")]
@@ -75,6 +77,7 @@ pub fn run(command: &Command, options: &Options) -> Result<ExitCode> {
     let result = runtime.block_on(async {
         match command {
             Command::Login(args) => login::run(args, options).await?,
+            Command::BackUpKey(args) => login::back_up(args, options).await?,
             Command::Status(args) => return status::run(args, options).await,
             Command::Doctor(args) => return doctor::run(args, options).await,
             Command::Admin { job, signing } => administer(job, signing, options).await?,
@@ -95,6 +98,7 @@ async fn administer(job: &Job, signing: &Signing, options: &Options) -> Result<(
         Job::Invite(args) => users::invite(&console().await?, args).await,
         Job::Users => users::list(&console().await?).await,
         Job::Revoke(args) => users::revoke(&console().await?, args).await,
+        Job::SetOwner(args) => users::set_owner(&console().await?, args).await,
         Job::Rotate(args) => users::rotate(&console().await?, args).await,
         Job::Sign(args) => keyring::sign(args, signing),
         Job::Replace(args) => seats::replace(&console().await?, args).await,

@@ -1,9 +1,9 @@
-//! `keel admin invite`, `revoke`, `users` and `rotate`: who may use the cluster, and who governs it.
+//! `keel admin invite`, `revoke`, `users`, `set-owner` and `rotate`: who may use the cluster, and who governs it.
 
 use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use keel_client::Recency;
 use keel_proof::catalog::{Record, User};
 use keel_proof::{Document, PublicKey};
@@ -11,7 +11,9 @@ use serde_json::json;
 
 use super::console::Console;
 use super::{blueprint, files, words};
+use crate::commands::user::address::project_name;
 use crate::commands::user::exit::usage;
+use crate::commands::user::share::key_of;
 use crate::commands::user::show::{Line, date, printable};
 
 /// Write a file with which one person can run `keel login`, once. Their site is yours, or --site.
@@ -31,6 +33,19 @@ pub struct Invite {
 #[derive(clap::Args)]
 pub struct Revoke {
     /// Their name, or their key.
+    user: String,
+}
+
+/// Make a user an owner of a project, as when its owner has left or lost her key. Its members can see that you did.
+#[derive(clap::Args)]
+#[command(after_help = "Nobody else's right changes. `keel admin revoke` shuts a lost key out.
+
+Example:
+  keel admin set-owner corals vera")]
+pub struct SetOwner {
+    #[arg(value_parser = project_name)]
+    project: String,
+    /// An enrolled user's name, or the key that their `keel whoami` shows.
     user: String,
 }
 
@@ -83,6 +98,22 @@ pub async fn revoke(console: &Console, args: &Revoke) -> Result<()> {
     spread(console, &users).await?;
     say!("Every ring has certified the revocation.");
     Ok(())
+}
+
+pub async fn set_owner(console: &Console, args: &SetOwner) -> Result<()> {
+    let client = console.desk.user.client();
+    client.look_up_project(&args.project, Recency::Fresh).await?;
+    let (project, owner) = (client.project(&args.project).await?, key_of(&console.desk, &args.user).await?);
+    if everyone(console).await?.iter().any(|user| user.key == owner && user.revoked) {
+        return usage(format!("the key {owner} is revoked; invite its user again, and name the new key"));
+    }
+    let (name, user) = (&args.project, printable(&args.user));
+    say!("{user}, with key {owner}, will be able to read, change, share and remove keel://{name}.");
+    console.confirm("Its members will see that the administrators ordered this. Go ahead?")?;
+    let ordered = console.operator.set_owner(&console.keyring, project, owner).await;
+    ordered.context("some of the project's rings may not have the new owner; run this command again")?;
+    say!("{user} is an owner of keel://{name}, in each of its rings.");
+    console.desk.remember()
 }
 
 /// For rings that were founded after them.

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use keel_admin::{Progress, Stage};
 use keel_proof::catalog::Record;
-use keel_proof::{Command, Directory, Member, RingId, Role, Seating, Sitter, Split};
+use keel_proof::{Command, Directory, Member, RingId, Role, Seating, SetOwner, Sitter, Split};
 use keel_wire::admin::Space;
 
 use crate::commands::user::show::{date, printable, size};
@@ -25,6 +25,11 @@ pub fn command(directory: &Directory, command: &Command) -> String {
                 .map_or("its middle".into(), |at| format!("{:?} of project {}", at.path, at.project));
             format!("split {} at {place}", ring(directory, *id))
         }
+        Command::SetOwner(SetOwner { project, owner, expires }) => format!(
+            "make key {owner} an owner of {}, by {}",
+            project.check().map_or("an INVALID project".into(), |()| format!("the project {}", project.name)),
+            date(*expires)
+        ),
         Command::Fence { ring: id, epoch } => {
             format!("{}: stop epoch {epoch} for good", ring(directory, *id))
         }

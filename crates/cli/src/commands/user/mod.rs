@@ -1,6 +1,6 @@
 //! The commands that a user runs from their profile: files, projects and sharing.
 
-mod address;
+pub mod address;
 mod batch;
 mod cat;
 mod certificate;
@@ -19,7 +19,7 @@ mod project;
 mod restore;
 mod rm;
 mod settings;
-mod share;
+pub mod share;
 pub mod show;
 mod stat;
 mod sync;

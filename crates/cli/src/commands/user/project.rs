@@ -30,7 +30,7 @@ pub enum Command {
     },
     /// List the cluster's projects.
     Ls,
-    /// Show how much a project holds, what it keeps, and its quota.
+    /// Show how much a project holds, what it keeps, its quota, and any owner whom the administrators gave it.
     Show {
         #[arg(value_parser = project_name)]
         name: String,

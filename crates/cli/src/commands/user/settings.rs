@@ -5,7 +5,7 @@ use std::time::Duration;
 use anyhow::Result;
 use keel_client::{Certified, Error, Recency};
 use keel_proof::removal::History;
-use keel_proof::{Ledger, Refusal, Setting, Settings};
+use keel_proof::{Ledger, ProjectId, Refusal, Setting, Settings, Takeover};
 use serde_json::json;
 
 use super::address::project_name;
@@ -59,7 +59,30 @@ pub struct Remove {
 
 pub async fn show(desk: &Desk, name: &str) -> Result<()> {
     let project = desk.user.client().project(name).await?.id;
-    desk.show([line(name, &desk.user.ledgers(project, desk.recency).await?)])
+    report(desk, name, project, desk.recency).await
+}
+
+async fn report(desk: &Desk, name: &str, project: ProjectId, recency: Recency) -> Result<()> {
+    let (parts, takeovers) =
+        tokio::try_join!(desk.user.ledgers(project, recency), desk.user.takeovers(project, recency))?;
+    let mut line = line(name, &parts);
+    // The project's rings prove the keys. The names are a courtesy, for as long as the catalog answers.
+    let users = if takeovers.is_empty() {
+        Vec::new()
+    } else {
+        desk.user.client().users(recency).await.unwrap_or_default()
+    };
+    let describe = |Takeover { owner, time, .. }: &Takeover| {
+        let name = users.iter().find(|user| user.key == *owner).map(|user| &user.name);
+        let who =
+            name.map_or(format!("key {owner}"), |name| format!("{} (key {owner:.8})", show::printable(name)));
+        let row = ("takeover", format!("the administrators made {who} an owner at {}", show::date(*time)));
+        (row, json!({ "owner": owner.to_string(), "name": name, "time": show::date(*time) }))
+    };
+    let (rows, objects): (Vec<_>, Vec<_>) = takeovers.iter().map(describe).unzip();
+    line.text = format!("{}\n{}", line.text, show::table(&rows)).trim_end().to_owned();
+    line.json["takeovers"] = objects.into();
+    desk.show([line])
 }
 
 pub async fn set(desk: &Desk, args: &Set) -> Result<()> {
@@ -70,7 +93,7 @@ pub async fn set(desk: &Desk, args: &Set) -> Result<()> {
         args.quota.map(|Limit(bytes)| Setting::Quota(bytes)),
     ];
     desk.user.configure(project, changes.into_iter().flatten().collect()).await?.saved()?;
-    desk.show([line(&args.name, &desk.user.ledgers(project, Recency::Fresh).await?)])
+    report(desk, &args.name, project, Recency::Fresh).await
 }
 
 pub async fn remove(desk: &Desk, Remove { name, erase_history }: &Remove) -> Result<()> {

@@ -80,7 +80,7 @@ async fn grant(desk: &Desk, target: &Target, right: Option<Right>, effect: &str)
     desk.show([Line { text: format!("{} {effect} keel://{}", printable(&target.user), project.name), json }])
 }
 
-async fn key_of(desk: &Desk, user: &str) -> Result<PublicKey> {
+pub async fn key_of(desk: &Desk, user: &str) -> Result<PublicKey> {
     if let Ok(key) = user.parse() {
         return Ok(key);
     }

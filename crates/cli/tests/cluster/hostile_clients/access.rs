@@ -28,6 +28,7 @@ async fn learns_nothing(attacker: &Attacker, user: &SecretKey, floor: Height) {
             limit: 9,
         },
         Query::Right(attacker.project, attacker.owner.key()),
+        Query::Takeovers(key.clone()),
         Query::Ledger(key),
     ];
     for server in attacker.directory.servers.values() {
