@@ -1,6 +1,6 @@
 //! A seeded, deterministic simulator of the code that ships.
 //!
-//! It runs the real ring, tree and depot, the client's core, and the vote log's recovery, with real
+//! It runs the real ring, tree and depot, the client's core, and the vote log's writer and recovery, with real
 //! signatures. Time, the network, the processors and the disk are simulated, so a seed replays exactly.
 //!
 //! - `world` is a cluster, and all that can be done to it. Scenario tests script a [`Sim`].

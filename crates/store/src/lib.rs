@@ -13,6 +13,7 @@
 //! background thread indexes it. The ring's writes reach their lane by way of the scribe, who keeps the log.
 
 pub mod log;
+pub mod scribe;
 
 mod background;
 mod checkpoint;
@@ -26,7 +27,6 @@ mod lane;
 mod loans;
 mod nodes;
 mod queue;
-mod scribe;
 
 use std::fs::{self, File, TryLockError};
 use std::panic::{self, AssertUnwindSafe};
@@ -44,17 +44,18 @@ pub use chunks::Pins;
 pub use config::Config;
 pub use device::space_under;
 pub use error::Error;
+pub use lane::Job;
 
 use background::Chore;
 use checkpoint::Checkpointer;
 use chunks::{Cache, Compactor, Hot, Kept};
 use device::Device;
 use index::{Index, Table};
-use lane::{Job, Lane};
+use lane::Lane;
 use log::{Contents, Folder, Log};
 use nodes::Nodes;
 use queue::Queue;
-use scribe::Scribe;
+use scribe::thread::ScribeThread;
 
 /// Under a second of a busy primary's log.
 const SEGMENT_BYTES: u64 = 16 << 20;
@@ -210,7 +211,7 @@ impl Store {
                 ring.push(Job::Write(Write::Chunk(id, bytes)), 0, true);
             }
             let (scribe, queue) =
-                (Scribe::new(Arc::clone(&self.shared), log, Arc::clone(&ring)), Arc::new(Queue::new()));
+                (ScribeThread::new(Arc::clone(&self.shared), log, Arc::clone(&ring)), Arc::new(Queue::new()));
             self.queues.extend([(Part::Depot, depot), (Part::Ring, Arc::clone(&queue))]);
             self.spawn("store-log".into(), move |_| {
                 let result = scribe.run(&queue);

@@ -75,34 +75,35 @@ impl SimulatedDisk {
         self.log.contain(bytes)
     }
 
-    pub fn open_log(&self) -> (Log<MemoryFiles>, Vec<Blob>) {
+    /// Also gives the chunks that the log carried, which must be stowed again, and its records.
+    pub fn open_log(&self) -> (Log<MemoryFiles>, Vec<Write>, Vec<Blob>) {
         let (log, contents) = Log::open(self.log.clone(), SEGMENT_BYTES).expect("memory does not fail");
         self.contents.lock().chunks.retain(|_, chunk| !std::mem::take(&mut chunk.in_log) || chunk.synced);
-        for (id, bytes) in contents.chunks {
-            self.apply(&Write::Chunk(id, bytes));
+        let restore = |(id, bytes)| {
+            let write = Write::Chunk(id, bytes);
+            self.apply(&write);
             self.hold_in_log(id);
-        }
-        (log, contents.records)
+            write
+        };
+        (log, contents.chunks.into_iter().map(restore).collect(), contents.records)
     }
 
     pub fn hold_in_log(&self, id: ChunkId) {
         self.contents.lock().chunks.entry(id).and_modify(|chunk| chunk.in_log = true);
     }
 
-    /// Syncs in the pack what the log holds.
-    pub fn stow(&self) {
-        let mut contents = self.contents.lock();
-        contents.chunks.values_mut().for_each(|chunk| chunk.synced |= std::mem::take(&mut chunk.in_log));
-    }
-
-    pub fn recover(&self, directory: &Directory, verifier: &Verifier) -> (Log<MemoryFiles>, Recovered) {
+    pub fn recover(
+        &self,
+        directory: &Directory,
+        verifier: &Verifier,
+    ) -> (Log<MemoryFiles>, Vec<Write>, Recovered) {
         let stored = self.contents.lock().checkpoints.clone();
         let snapshots = Checkpoint::verify_all(stored, directory, verifier, |ring| self.nodes(ring));
         self.contents.lock().pins = Pins::default();
         let height = |it: &Snapshot| (it.ring(), (it.certificate.head.epoch, it.certificate.head.height));
         self.contents.lock().heights = snapshots.iter().map(height).collect();
-        let (log, records) = self.open_log();
-        (log, Recovered { snapshots, records })
+        let (log, unstowed, records) = self.open_log();
+        (log, unstowed, Recovered { snapshots, records })
     }
 
     /// Makes a write readable.

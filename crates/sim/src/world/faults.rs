@@ -93,7 +93,7 @@ impl Sim {
     /// Until the server is next started.
     pub fn slow_disk(&mut self, server: ServerId, lag: Duration) {
         self.tell_of(format_args!("s{server}'s syncs are up to {lag:?} late"));
-        self.change(server, |host| host.process.iter_mut().for_each(|process| process.disk_lag = lag));
+        self.change(server, |host| host.process.iter_mut().for_each(|process| process.storage.lag = lag));
     }
 
     /// Until each server is next started, its syncs take all of the shape's time, and not half to all of it.
@@ -101,7 +101,7 @@ impl Sim {
         self.hosts
             .iter_mut()
             .flat_map(|host| &mut host.process)
-            .for_each(|process| process.exact_syncs = true);
+            .for_each(|process| process.storage.exact_syncs = true);
     }
 
     pub fn is_running(&self, server: ServerId) -> bool {

@@ -11,6 +11,7 @@ mod operator;
 mod process;
 mod processor;
 mod script;
+mod storage;
 mod trace;
 mod traffic;
 mod user;

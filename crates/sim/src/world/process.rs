@@ -1,28 +1,24 @@
 //! One run of a server, from a start to a crash: its machines, and the threads that the real one has.
 //!
-//! As there, each part's writes are committed in groups, one signature is made at a time, and a machine
-//! may handle several inputs before it is polled.
+//! As there, one signature is made at a time, and a machine may handle several inputs before it is polled.
 
-use std::mem;
 use std::time::Duration;
 
 use keel_adversary::Adversary;
 use keel_depot::Depot;
-use keel_machine::{Action, Context, Input, Instant, Machine, Now, Part, Snapshot, Ticket, Write};
+use keel_machine::{Action, Context, Input, Instant, Machine, Now, Part};
 use keel_proof::Role;
 use keel_ring::Primary;
-use keel_store::log::{Log, MemoryFiles};
+use keel_store::Job;
 use keel_tree::Holder;
 
 use super::disk::SimulatedDisk;
 use super::processor::{NetworkThreads, PartThread, Processors, connection_of};
+use super::storage::{Finish, Storage};
 use crate::{Dice, Shape};
 
 /// What a poll costs, so that a machine that is always due still lets time pass.
 const POLL_TIME: Duration = Duration::from_micros(20);
-
-/// How often the ring's pack is synced, beside at each checkpoint.
-const SYNCS_TO_A_STOW: u64 = 32;
 
 /// What a process does next.
 pub enum Task {
@@ -31,8 +27,7 @@ pub enum Task {
     /// These two are planned only where processors take time.
     FinishReading,
     FinishStep(Part),
-    FinishCommit(Part),
-    FinishCheckpoint(Part, Ticket, Vec<Snapshot>),
+    Storage(Finish),
 }
 
 pub enum Effect {
@@ -42,20 +37,13 @@ pub enum Effect {
 }
 
 pub struct Process {
-    /// Each sync takes up to this much longer than the operator said.
-    pub disk_lag: Duration,
-    pub exact_syncs: bool,
-    /// Of the vote log.
-    pub syncs: u64,
+    pub storage: Storage,
     context: Context,
-    disk: SimulatedDisk,
-    log: Log<MemoryFiles>,
     processors: Option<Processors>,
     network: NetworkThreads,
     threads: Vec<Thread>,
-    /// When the signer, and the thread that stores checkpoints, are next free.
+    /// When the signer is next free.
     signer_free: Instant,
-    checkpointer_free: Instant,
     /// How long the parts take to hear each other.
     mail_time: Duration,
     dice: Dice,
@@ -67,15 +55,6 @@ struct Thread {
     machine: Box<dyn Machine>,
     next_poll: Option<Instant>,
     timed: PartThread,
-    queued: Commit,
-    in_flight: Option<Commit>,
-}
-
-#[derive(Default)]
-struct Commit {
-    writes: Vec<Write>,
-    ticket: Option<Ticket>,
-    checkpoints: Vec<(Ticket, Vec<Snapshot>)>,
 }
 
 impl Process {
@@ -88,7 +67,7 @@ impl Process {
         mut dice: Dice,
         out: &mut Vec<Effect>,
     ) -> Self {
-        let (log, recovered) = disk.recover(&context.directory, &context.verifier);
+        let (log, unstowed, recovered) = disk.recover(&context.directory, &context.verifier);
         let mut machines: Vec<(Part, Box<dyn Machine>)> =
             vec![(Part::Tree, Box::new(Holder::new(context.clone(), &recovered, now)))];
         if context.directory.servers[&context.me].role == Role::Primary {
@@ -101,21 +80,14 @@ impl Process {
             machine: adversary.wrap(part, &context, honest),
             next_poll: Some(now.instant),
             timed: PartThread::default(),
-            queued: Commit::default(),
-            in_flight: None,
         };
         Self {
-            disk_lag: Duration::ZERO,
-            exact_syncs: false,
-            syncs: 0,
+            storage: Storage::new(disk, log, unstowed, context.sync_time, dice.fork()),
             threads: machines.into_iter().map(thread).collect(),
             processors: shape.processors,
             network: NetworkThreads::default(),
             context,
-            disk,
-            log,
             signer_free: now.instant,
-            checkpointer_free: now.instant,
             mail_time: dice.millis(0..2),
             dice,
             actions: Vec::new(),
@@ -123,36 +95,20 @@ impl Process {
     }
 
     pub fn run(&mut self, now: Now, task: Task, out: &mut Vec<Effect>) {
-        let (Task::Input(part, _)
-        | Task::FinishStep(part)
-        | Task::Poll(part)
-        | Task::FinishCommit(part)
-        | Task::FinishCheckpoint(part, ..)) = task
-        else {
-            return self.finish_reading(now, out);
-        };
-        let Some(at) = self.thread_of(part) else { return };
         match task {
-            Task::Input(_, input) => match connection_of(&input).filter(|_| self.processors.is_some()) {
-                Some(connection) => {
-                    if self.network.receive(connection, part, input) {
-                        self.finish_reading(now, out);
-                    }
-                }
-                None => self.handle(now, at, input, out),
-            },
-            Task::FinishReading => {}
-            Task::FinishStep(_) => self.finish_step(now, at, out),
-            Task::Poll(_) => {
-                if self.threads[at].next_poll.take_if(|due| *due <= now.instant).is_some() {
+            Task::Input(part, input) => self.receive(now, part, input, out),
+            Task::Poll(part) => {
+                if let Some(at) = self.thread_of(part)
+                    && self.threads[at].next_poll.take_if(|due| *due <= now.instant).is_some()
+                {
                     self.poll(now, at, out);
                 }
             }
-            Task::FinishCommit(_) => self.finish_commit(now, at, out),
-            Task::FinishCheckpoint(_, ticket, snapshots) => {
-                snapshots.iter().for_each(|snapshot| self.disk.checkpoint(snapshot));
-                self.handle(now, at, Input::Checkpointed(ticket), out);
+            Task::FinishReading => self.finish_reading(now, out),
+            Task::FinishStep(part) => {
+                self.thread_of(part).into_iter().for_each(|at| self.finish_step(now, at, out))
             }
+            Task::Storage(finish) => self.storage.finish(now.instant, finish, out),
         }
     }
 
@@ -162,6 +118,18 @@ impl Process {
 
     fn thread_of(&self, part: Part) -> Option<usize> {
         self.threads.iter().position(|thread| thread.part == part)
+    }
+
+    fn receive(&mut self, now: Now, part: Part, input: Input, out: &mut Vec<Effect>) {
+        let Some(at) = self.thread_of(part) else { return };
+        match connection_of(&input).filter(|_| self.processors.is_some()) {
+            Some(connection) => {
+                if self.network.receive(connection, part, input) {
+                    self.finish_reading(now, out);
+                }
+            }
+            None => self.handle(now, at, input, out),
+        }
     }
 
     /// Hands over what the network's threads were reading, and has them read the next input.
@@ -234,20 +202,18 @@ impl Process {
     }
 
     fn perform(&mut self, now: Now, at: usize, out: &mut Vec<Effect>) {
-        let thread = &mut self.threads[at];
+        let part = self.threads[at].part;
         for action in self.actions.drain(..) {
             match action {
-                Action::Write(write) => {
-                    self.disk.apply(&write);
-                    thread.queued.writes.push(write);
+                Action::Write(write) => self.storage.queue(part, Job::Write(write)),
+                Action::Sync(ticket) => self.storage.queue(part, Job::Sync(ticket)),
+                Action::Checkpoint(ticket, snapshots) => {
+                    self.storage.queue(part, Job::Checkpoint(ticket, snapshots))
                 }
-                Action::Sync(ticket) => thread.queued.ticket = Some(ticket),
-                Action::Checkpoint(ticket, snapshots) => thread.queued.checkpoints.push((ticket, snapshots)),
                 Action::Sign(key, digest) => {
                     self.signer_free =
                         self.signer_free.max(now.instant) + (self.context.sign_time + POLL_TIME);
-                    let signed =
-                        Task::Input(thread.part, Input::Signed(self.context.verifier.sign(&key, &digest)));
+                    let signed = Task::Input(part, Input::Signed(self.context.verifier.sign(&key, &digest)));
                     out.push(Effect::Later(self.signer_free.since(now.instant), signed));
                 }
                 Action::Tell(part, ref event) => {
@@ -257,62 +223,6 @@ impl Process {
                 action => out.push(Effect::Outward(action)),
             }
         }
-        self.begin_commit(at, out);
-    }
-
-    fn begin_commit(&mut self, at: usize, out: &mut Vec<Effect>) {
-        let Thread { part, queued, in_flight, .. } = &mut self.threads[at];
-        if in_flight.is_some() || queued.ticket.is_none() && queued.checkpoints.is_empty() {
-            return;
-        }
-        let commit = in_flight.insert(mem::take(queued));
-        if *part == Part::Ring {
-            for write in &commit.writes {
-                match write {
-                    Write::Record(record) => self.log.append(record.clone()),
-                    Write::Mark => self.log.mark(),
-                    Write::Forget => self.log.forget(),
-                    Write::Shred => self.log.shred(),
-                    Write::Chunk(id, bytes) => self.log.carry(*id, bytes.clone()),
-                    _ => {}
-                }
-            }
-            if self.log.is_overloaded() {
-                commit.writes.iter().for_each(|write| self.disk.harden(write));
-                self.log.unload();
-            }
-            self.log.write().expect("memory does not fail");
-        }
-        let spread = if self.exact_syncs { Duration::ZERO } else { self.context.sync_time / 2 };
-        let time = self.context.sync_time - spread + self.dice.up_to(spread + self.disk_lag);
-        out.push(Effect::Later(time, Task::FinishCommit(*part)));
-    }
-
-    fn finish_commit(&mut self, now: Now, at: usize, out: &mut Vec<Effect>) {
-        let Thread { part, in_flight, .. } = &mut self.threads[at];
-        let Commit { writes, ticket, checkpoints } = in_flight.take().expect("a commit was begun");
-        for write in &writes {
-            match write {
-                Write::Chunk(id, _) if *part == Part::Ring => self.disk.hold_in_log(*id),
-                write => self.disk.harden(write),
-            }
-        }
-        if *part == Part::Ring {
-            self.log.sync().and_then(|()| self.log.tidy()).expect("memory does not fail");
-            self.syncs += 1;
-            if !checkpoints.is_empty() || self.syncs.is_multiple_of(SYNCS_TO_A_STOW) {
-                self.disk.stow();
-                self.log.stowed(self.log.progress());
-            }
-        }
-        for (ticket, snapshots) in checkpoints {
-            self.checkpointer_free = self.checkpointer_free.max(now.instant) + self.dice.millis(1..400);
-            let finish = Task::FinishCheckpoint(*part, ticket, snapshots);
-            out.push(Effect::Later(self.checkpointer_free.since(now.instant), finish));
-        }
-        match ticket {
-            Some(ticket) => self.handle(now, at, Input::Synced(ticket), out),
-            None => self.begin_commit(at, out),
-        }
+        self.storage.wake(part, out);
     }
 }

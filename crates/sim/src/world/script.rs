@@ -74,7 +74,7 @@ impl Sim {
 
     fn found_primaries(&mut self) {
         for host in self.hosts.iter().filter(|host| self.shape.primaries().contains(&host.server)) {
-            let (mut log, _) = host.disk.open_log();
+            let (mut log, ..) = host.disk.open_log();
             log.append(keel_ring::first_record(&VotingKeys::make(|kind| key(kind, host.server.0))));
             log.write().and_then(|()| log.sync()).expect("memory does not fail");
         }
@@ -206,7 +206,7 @@ impl Sim {
 
     /// How often the server has synced its vote log since it started.
     pub fn syncs(&self, server: ServerId) -> u64 {
-        self.hosts[server.0 as usize].process.as_ref().map_or(0, |process| process.syncs)
+        self.hosts[server.0 as usize].process.as_ref().map_or(0, |process| process.storage.syncs)
     }
 
     /// How long the server's `ring` thread has been busy since the server started.

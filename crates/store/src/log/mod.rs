@@ -177,6 +177,10 @@ impl<F: Files> Log<F> {
         }
     }
 
+    pub fn has_group_in_flight(&self) -> bool {
+        self.in_flight.is_some()
+    }
+
     /// Makes the group in flight durable.
     pub fn sync(&mut self) -> io::Result<()> {
         let Some(Flight { file, end, needed_from }) = self.in_flight.take() else { return Ok(()) };

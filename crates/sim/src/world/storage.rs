@@ -1,0 +1,192 @@
+//! The store's threads, for one run of a server: the writer of the vote log, a lane for each part, and the
+//! thread that stores checkpoints. The log's writer is the store's own code.
+
+use std::collections::BTreeMap;
+use std::mem;
+use std::time::Duration;
+
+use keel_machine::{Input, Instant, Part, Snapshot, Ticket, Write};
+use keel_proof::content::ChunkId;
+use keel_store::Job;
+use keel_store::log::{Log, MemoryFiles};
+use keel_store::scribe::{Scribe, Step};
+
+use super::disk::SimulatedDisk;
+use super::process::{Effect, Task};
+use crate::Dice;
+
+/// Small, so that in every run content is stowed between checkpoints too.
+const STOW_BYTES: usize = 64 * 1024;
+
+/// What the disk has been doing, and now finishes.
+pub enum Finish {
+    LogSync,
+    LaneCommit(Part),
+    Checkpoint(Part, Ticket, Vec<Snapshot>),
+}
+
+pub struct Storage {
+    /// Each sync takes up to this much longer than the operator said.
+    pub lag: Duration,
+    pub exact_syncs: bool,
+    /// Of the vote log.
+    pub syncs: u64,
+    sync_time: Duration,
+    disk: SimulatedDisk,
+    scribe: Scribe<MemoryFiles>,
+    scribe_waits_for: Option<Wait>,
+    /// The ring's jobs that the scribe has not taken yet.
+    queued: Vec<Job>,
+    /// The chunks of the log's next group.
+    carried: Vec<ChunkId>,
+    lanes: BTreeMap<Part, Lane>,
+    checkpointer_free: Instant,
+    dice: Dice,
+}
+
+#[derive(PartialEq)]
+enum Wait {
+    Sync,
+    Lane,
+}
+
+/// Whatever queues up during one commit goes into the next.
+#[derive(Default)]
+struct Lane {
+    queued: Commit,
+    in_flight: Option<Commit>,
+}
+
+#[derive(Default)]
+struct Commit {
+    writes: Vec<Write>,
+    ticket: Option<Ticket>,
+    /// How many of the scribe's requests to stow it answers.
+    stows: usize,
+    checkpoints: Vec<(Ticket, Vec<Snapshot>)>,
+}
+
+impl Storage {
+    /// `unstowed` are the chunks that the log's recovery found.
+    pub fn new(
+        disk: SimulatedDisk,
+        log: Log<MemoryFiles>,
+        unstowed: Vec<Write>,
+        sync_time: Duration,
+        dice: Dice,
+    ) -> Self {
+        let ring_lane = Lane { queued: Commit { writes: unstowed, ..Commit::default() }, in_flight: None };
+        Self {
+            lag: Duration::ZERO,
+            exact_syncs: false,
+            syncs: 0,
+            sync_time,
+            disk,
+            scribe: Scribe::new(log, STOW_BYTES),
+            scribe_waits_for: None,
+            queued: Vec::new(),
+            carried: Vec::new(),
+            lanes: [(Part::Ring, ring_lane)].into(),
+            checkpointer_free: Instant::default(),
+            dice,
+        }
+    }
+
+    /// A write can be read at once. Nothing else happens until [`Self::wake`].
+    pub fn queue(&mut self, part: Part, job: Job) {
+        if let Job::Write(write) = &job {
+            self.disk.apply(write);
+        }
+        if part == Part::Ring { self.queued.push(job) } else { self.pass_to_lane(part, job) }
+    }
+
+    /// Begins the work that a part waits for, unless the thread for it is busy.
+    pub fn wake(&mut self, part: Part, out: &mut Vec<Effect>) {
+        if part == Part::Ring {
+            self.run_scribe(out);
+        }
+        self.begin_lane_commit(part, out);
+    }
+
+    pub fn finish(&mut self, now: Instant, finish: Finish, out: &mut Vec<Effect>) {
+        match finish {
+            Finish::LogSync => {
+                (self.scribe_waits_for, self.syncs) = (None, self.syncs + 1);
+                self.carried.drain(..).for_each(|id| self.disk.hold_in_log(id));
+                self.wake(Part::Ring, out);
+            }
+            Finish::LaneCommit(part) => {
+                self.finish_lane_commit(now, part, out);
+                self.wake(part, out);
+            }
+            Finish::Checkpoint(part, ticket, snapshots) => {
+                snapshots.iter().for_each(|snapshot| self.disk.checkpoint(snapshot));
+                out.push(report(part, Input::Checkpointed(ticket)));
+            }
+        }
+    }
+
+    fn run_scribe(&mut self, out: &mut Vec<Effect>) {
+        self.scribe_waits_for.take_if(|wait| *wait == Wait::Lane && !self.scribe.is_stowing());
+        while self.scribe_waits_for.is_none() {
+            match self.scribe.step().expect("memory does not fail") {
+                Some(Step::Pass(job)) => self.pass_to_lane(Part::Ring, job),
+                Some(Step::Stow) => self.lanes.entry(Part::Ring).or_default().queued.stows += 1,
+                Some(Step::HearLane { all }) => {
+                    self.scribe_waits_for = (all && self.scribe.is_stowing()).then_some(Wait::Lane);
+                }
+                Some(Step::AboutToSync) => {
+                    self.scribe_waits_for = Some(Wait::Sync);
+                    out.push(Effect::Later(self.time_to_sync(), Task::Storage(Finish::LogSync)));
+                }
+                Some(Step::Synced(ticket)) => out.push(report(Part::Ring, Input::Synced(ticket))),
+                None if self.queued.iter().all(|job| matches!(job, Job::Write(_))) => break,
+                None => self.scribe.take(mem::take(&mut self.queued)),
+            }
+        }
+    }
+
+    fn pass_to_lane(&mut self, part: Part, job: Job) {
+        if let (Part::Ring, Job::Write(Write::Chunk(id, _))) = (part, &job) {
+            self.carried.push(*id);
+        }
+        let commit = &mut self.lanes.entry(part).or_default().queued;
+        match job {
+            Job::Write(write) => commit.writes.push(write),
+            Job::Sync(ticket) => commit.ticket = Some(ticket),
+            Job::Checkpoint(ticket, snapshots) => commit.checkpoints.push((ticket, snapshots)),
+            Job::Free(_) | Job::Confirm(_) => unreachable!("only the real store makes these"),
+        }
+    }
+
+    fn begin_lane_commit(&mut self, part: Part, out: &mut Vec<Effect>) {
+        let Lane { queued, in_flight } = self.lanes.entry(part).or_default();
+        let is_awaited = queued.ticket.is_some() || queued.stows > 0 || !queued.checkpoints.is_empty();
+        if is_awaited && in_flight.is_none() {
+            *in_flight = Some(mem::take(queued));
+            out.push(Effect::Later(self.time_to_sync(), Task::Storage(Finish::LaneCommit(part))));
+        }
+    }
+
+    fn finish_lane_commit(&mut self, now: Instant, part: Part, out: &mut Vec<Effect>) {
+        let commit = self.lanes.entry(part).or_default().in_flight.take();
+        let Commit { writes, ticket, stows, checkpoints } = commit.expect("a commit was begun");
+        writes.iter().for_each(|write| self.disk.harden(write));
+        (0..stows).for_each(|_| self.scribe.stowed());
+        out.extend(ticket.map(|ticket| report(part, Input::Synced(ticket))));
+        for (ticket, snapshots) in checkpoints {
+            self.checkpointer_free = self.checkpointer_free.max(now) + self.dice.millis(1..400);
+            let finish = Task::Storage(Finish::Checkpoint(part, ticket, snapshots));
+            out.push(Effect::Later(self.checkpointer_free.since(now), finish));
+        }
+    }
+
+    fn time_to_sync(&mut self) -> Duration {
+        let spread = if self.exact_syncs { Duration::ZERO } else { self.sync_time / 2 };
+        self.sync_time - spread + self.dice.up_to(spread + self.lag)
+    }
+}
+
+fn report(part: Part, input: Input) -> Effect {
+    Effect::Later(Duration::ZERO, Task::Input(part, input))
+}
