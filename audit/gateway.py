@@ -91,8 +91,6 @@ class Client:
             line.update(outcome="conflict", version=None)
         elif status not in (None, 503):
             line["wrong"] = f"a write ended with {status}"
-        if op != "save_if":  # By docs/s3.md, it may apply once for each gateway that was tried.
-            line["repeats"] = min(line["attempts"], line["gateways"]) - 1
         self.user.history.add(line)
         return line
 

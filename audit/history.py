@@ -130,7 +130,6 @@ class Index:
             file.saved[line["version"]].append(line)
         if update and line["outcome"] == "unknown":
             file.unknown.append(line)
-        file.unknown += [line] * line.get("repeats", 0)
         if line["outcome"] in ("ok", "absent") and line.get("version") and content_of(line):
             file.claims[line["version"]].append(line)
 

@@ -3,7 +3,7 @@
 use std::ops::Deref;
 use std::time::Duration;
 
-use keel_proof::{Certificate, Outcome, Proof, ServerId, Verified, VersionNumber};
+use keel_proof::{Certificate, Invalid, Outcome, Proof, ServerId, Verified, VersionNumber};
 
 use crate::Error;
 
@@ -52,6 +52,9 @@ impl Certified<Outcome> {
     pub fn saved(&self) -> Result<VersionNumber, Error> {
         match self.value {
             Outcome::Saved(version) => Ok(version),
+            Outcome::Applied(_) | Outcome::Repeated(_) => Err(Error::Invalid(Invalid::Malformed(
+                "the request was a call, which has an effect and no version",
+            ))),
             Outcome::Conflict { latest, live } => Err(Error::Conflict { latest, live }),
             Outcome::Absent(_) => Err(Error::NotFound("there is no such file".into())),
             Outcome::Refused(refusal) => Err(Error::Refused(refusal)),

@@ -107,9 +107,10 @@ impl Error {
             Self::Invalid(_) | Self::Refused(Refusal::Invalid | Refusal::Latest | Refusal::HasHistory) => {
                 Class::Usage
             }
-            Self::NotFound(_) | Self::Gone(_) | Self::NoRing | Self::Refused(Refusal::NoProject) => {
-                Class::NotFound
-            }
+            Self::NotFound(_)
+            | Self::Gone(_)
+            | Self::NoRing
+            | Self::Refused(Refusal::NoProject | Refusal::NoUpload) => Class::NotFound,
             Self::Conflict { .. }
             | Self::NameTaken(_)
             | Self::Refused(Refusal::Outdated | Refusal::NotEmpty | Refusal::Cancelled) => Class::Conflict,

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use keel_machine::{Action, Instant, Lease, Snapshot};
 use keel_proof::content::{Content, Visited};
-use keel_proof::{Block, Outcome, ProjectId, RingId, Time};
+use keel_proof::{Block, ProjectId, RingId, Time};
 
 use crate::gather::{Failure, Gathering, Progress, Shift, Terms};
 use crate::yard::Yard;
@@ -41,9 +41,8 @@ impl Fill {
         for request in entries.map(|entry| &entry.signed.request) {
             let Some(content) = request.large_content() else { continue };
             // An outcome too old to be remembered may have been a save.
-            let unsaved =
-                |outcome| matches!(outcome, Ok(Some(outcome)) if !matches!(outcome, Outcome::Saved(_)));
-            if unsaved(snapshot.state.outcome(&request.request_key())) {
+            let outcome = snapshot.state.outcome(&request.request_key());
+            if matches!(outcome, Ok(Some(outcome)) if !outcome.is_applied()) {
                 continue;
             }
             if self.queued.len() == QUEUED {

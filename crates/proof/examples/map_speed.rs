@@ -57,9 +57,16 @@ impl Ring {
             let previous = changes.latest(&key)?;
             let number = previous.as_ref().map_or(VersionNumber(1), |version| version.number.next());
             let content = Some(Content { size: 1, root: id.0, depth: 0 });
-            let version =
-                Version { number, author: AUTHOR, request: id, time, content, metadata: Metadata::new() };
-            ledger.replace_latest(&key.path, previous.as_ref(), &version);
+            let version = Version {
+                number,
+                author: AUTHOR,
+                request: id,
+                time,
+                content,
+                metadata: Metadata::new(),
+                stack: Default::default(),
+            };
+            ledger.replace_latest(previous.as_ref(), &version);
             previous.iter().for_each(|previous| ledger.add_old(previous));
             changes.add_version(&key, previous.as_ref(), &version)?;
             changes.set_outcome(&request, Outcome::Saved(number))?;

@@ -4,8 +4,7 @@ use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::limits::HIDDEN;
-use crate::{Time, Version};
+use crate::{Time, Version, Versioning};
 
 const THIRTY_DAYS: u64 = 30 * 24 * 3600;
 
@@ -14,12 +13,14 @@ const THIRTY_DAYS: u64 = 30 * 24 * 3600;
 pub struct Settings {
     /// Counted from when the version was replaced, not from when it was saved. `None` is for ever.
     pub keep_seconds: Option<u64>,
-    /// A version is kept while its number is at most this far below the latest.
+    /// A version is kept while at most this many versions have followed it, rolled back ones aside.
     pub keep_versions: Option<u64>,
     /// For [`Ledger::bytes`] of all the project's rings together.
     pub quota: Option<u64>,
     /// How much of the quota belongs to the project's other rings.
     pub reserved: u64,
+    /// Once it has been set, it is never `Never` again.
+    pub versioning: Versioning,
 }
 
 /// A new value for one of the [`Settings`].
@@ -28,6 +29,7 @@ pub enum Setting {
     KeepSeconds(Option<u64>),
     KeepVersions(Option<u64>),
     Quota(Option<u64>),
+    Versioning(Versioning),
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -39,8 +41,9 @@ pub struct Ledger {
     pub removal_attempt: u64,
     /// Whether the ring refuses every change to the project until the catalog has decided that attempt.
     pub frozen: bool,
-    /// Live files, but for the hidden ones.
+    /// Live files.
     pub files: u64,
+    /// Of the latest versions, and of the parts of unfinished uploads.
     pub live_bytes: u64,
     pub old_versions: u64,
     pub old_bytes: u64,
@@ -50,7 +53,13 @@ pub struct Ledger {
 
 impl Default for Settings {
     fn default() -> Self {
-        Self { keep_seconds: Some(THIRTY_DAYS), keep_versions: None, quota: None, reserved: 0 }
+        Self {
+            keep_seconds: Some(THIRTY_DAYS),
+            keep_versions: None,
+            quota: None,
+            reserved: 0,
+            versioning: Versioning::Never,
+        }
     }
 }
 
@@ -60,6 +69,7 @@ impl Settings {
             Setting::KeepSeconds(keep_seconds) => Self { keep_seconds, ..self },
             Setting::KeepVersions(keep_versions) => Self { keep_versions, ..self },
             Setting::Quota(quota) => Self { quota, ..self },
+            Setting::Versioning(versioning) => Self { versioning, ..self },
         }
     }
 
@@ -85,15 +95,30 @@ impl Ledger {
         self.settings.reserved = self.settings.reserved.saturating_add(bytes);
     }
 
-    pub fn replace_latest(&mut self, path: &str, previous: Option<&Version>, version: &Version) {
-        previous.inspect(|previous| self.remove_latest(path, previous));
-        self.files += files_in(path, version);
+    /// An old version that is restored counts as the latest, and not as old too.
+    pub fn replace_latest(&mut self, previous: Option<&Version>, version: &Version) {
+        previous.inspect(|previous| self.remove_latest(previous));
+        self.files += files_in(version);
         self.live_bytes = self.live_bytes.saturating_add(version.size());
+        if restores_a_version(version) {
+            self.remove_old(version);
+        }
     }
 
-    pub fn remove_latest(&mut self, path: &str, version: &Version) {
-        self.files = self.files.saturating_sub(files_in(path, version));
+    pub fn remove_latest(&mut self, version: &Version) {
+        self.files = self.files.saturating_sub(files_in(version));
         self.live_bytes = self.live_bytes.saturating_sub(version.size());
+        if restores_a_version(version) {
+            self.add_old(version);
+        }
+    }
+
+    pub fn add_part(&mut self, bytes: u64) {
+        self.live_bytes = self.live_bytes.saturating_add(bytes);
+    }
+
+    pub fn remove_parts(&mut self, bytes: u64) {
+        self.live_bytes = self.live_bytes.saturating_sub(bytes);
     }
 
     /// Counts in another ring's part of the same project.
@@ -115,6 +140,10 @@ impl Ledger {
     }
 }
 
-fn files_in(path: &str, latest: &Version) -> u64 {
-    u64::from(latest.content.is_some() && !path.starts_with(HIDDEN))
+fn files_in(latest: &Version) -> u64 {
+    u64::from(latest.content.is_some())
+}
+
+fn restores_a_version(latest: &Version) -> bool {
+    latest.stack.restores.is_some_and(|restored| restored.number.0 > 0)
 }

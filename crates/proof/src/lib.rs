@@ -5,12 +5,14 @@
 
 #![warn(clippy::disallowed_methods, clippy::iter_over_hash_type)]
 
+pub mod call;
 pub mod catalog;
 pub mod content;
 pub mod limits;
 pub mod map;
 pub mod removal;
 pub mod state;
+pub mod upload;
 
 mod blob;
 mod committee;
@@ -74,6 +76,6 @@ pub use seal::{MerklePath, Seal, merkle_paths};
 pub use statement::{Ballot, Claim, Phase, Position, Statement};
 pub use time::Time;
 pub use verifier::{Invalid, Verified, Verifier};
-pub use version::{Metadata, Version};
+pub use version::{Metadata, Restored, StackInfo, Version, Versioning};
 pub use voucher::{Vouched, Voucher};
 pub use work::Work;

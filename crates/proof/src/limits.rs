@@ -8,10 +8,6 @@ pub const INLINE_BYTES: u64 = 64 * 1024;
 /// As in S3, so that every object key is a valid path.
 pub const PATH_BYTES: usize = 1024;
 
-/// Paths that start with this are for tools' own files. It is no character, and sorts after all that are.
-/// A listing shows such paths only if its prefix starts with it.
-pub const HIDDEN: char = char::MAX;
-
 /// The names and values of one version's metadata, together.
 pub const METADATA_BYTES: usize = 4096;
 

@@ -7,6 +7,7 @@ use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use crate::upload::{PartsPage, UploadId, UploadsPage};
 use crate::{
     Blob, Certificate, Invalid, Key, KeyRange, Outcome, ProjectId, PublicKey, RequestKey, Right, Succession,
 };
@@ -39,6 +40,18 @@ pub enum Query {
     Ledger(Key),
     /// Each time that the administrators gave the key's project an owner, oldest first. The path only picks the ring.
     Takeovers(Key),
+    /// One unfinished upload of a file, with its parts from the number `from` on.
+    Parts {
+        key: Key,
+        upload: UploadId,
+        from: u16,
+        limit: u32,
+    },
+    /// The unfinished uploads of the files whose path starts with `prefix.path`, from this path and id on.
+    Uploads {
+        prefix: Key,
+        from: (String, UploadId),
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -57,6 +70,9 @@ pub enum Found {
     Gone(VersionNumber),
     Ledger(Ledger),
     Takeovers(Vec<Takeover>),
+    /// `None` if there is no such upload, or it has ended.
+    Parts(Option<PartsPage>),
+    Uploads(UploadsPage),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -92,8 +108,11 @@ impl Query {
             | Self::Version(key, _)
             | Self::History { key, .. }
             | Self::Ledger(key)
-            | Self::Takeovers(key) => Some(key.clone()),
-            Self::List { prefix, from, .. } => Some(Key::new(prefix.project, from.max(&prefix.path))),
+            | Self::Takeovers(key)
+            | Self::Parts { key, .. } => Some(key.clone()),
+            Self::List { prefix, from, .. } | Self::Uploads { prefix, from: (from, _) } => {
+                Some(Key::new(prefix.project, from.max(&prefix.path)))
+            }
             Self::Right(project, _) => Some(Key::new(*project, "")),
             Self::Outcome(_) => None,
         }
@@ -106,6 +125,7 @@ impl Query {
                 Some(key.project)
             }
             Self::History { key, .. } | Self::List { prefix: key, .. } => Some(key.project),
+            Self::Parts { key, .. } | Self::Uploads { prefix: key, .. } => Some(key.project),
             Self::Right(project, _) => Some(*project),
             Self::Outcome(_) => None,
         }
@@ -118,8 +138,9 @@ impl Query {
             | Self::Version(key, _)
             | Self::History { key, .. }
             | Self::Ledger(key)
-            | Self::Takeovers(key) => range.contains(key),
-            Self::List { prefix, from, .. } => {
+            | Self::Takeovers(key)
+            | Self::Parts { key, .. } => range.contains(key),
+            Self::List { prefix, from, .. } | Self::Uploads { prefix, from: (from, _) } => {
                 range.contains(&Key::new(prefix.project, from.max(&prefix.path)))
             }
             Self::Outcome(_) => true,

@@ -8,6 +8,7 @@ use std::str::FromStr;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use crate::call::{Action, Call, Effect};
 use crate::catalog::Fact;
 use crate::content::Content;
 use crate::limits::{INLINE_BYTES, METADATA_BYTES, PATH_BYTES};
@@ -70,12 +71,8 @@ pub enum Op {
     },
     /// Enrols this key as a user. The request is signed with an invitation's ticket.
     Enrol(PublicKey),
-    /// A delete that carries metadata. With `again`, it makes a version even of a file that is absent.
-    Mark {
-        condition: Condition,
-        metadata: Metadata,
-        again: bool,
-    },
+    /// One attempt of an S3 operation.
+    Call(Box<Call>),
     /// An owner changes these settings and no others, in the project's first ring.
     Configure(Vec<Setting>),
     /// An owner removes one old version of the file.
@@ -157,6 +154,17 @@ pub enum Outcome {
     /// A delete found nothing to delete. The number is that of the earlier delete, or 0.
     Absent(VersionNumber),
     Refused(Refusal),
+    /// What a call did.
+    Applied(Effect),
+    /// What an earlier attempt of a call did. This attempt changed nothing.
+    Repeated(Effect),
+}
+
+impl Outcome {
+    /// Whether the request took effect, so that the ring keeps any content that it names.
+    pub fn is_applied(self) -> bool {
+        matches!(self, Self::Saved(_) | Self::Applied(_))
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, thiserror::Error)]
@@ -181,6 +189,8 @@ pub enum Refusal {
     Frozen,
     #[error("someone changed the project while it was being removed, so it stays")]
     Cancelled,
+    #[error("there is no such upload; it may have been completed or aborted")]
+    NoUpload,
 }
 
 /// As a person passes it around: `ID@EXPIRY`.
@@ -214,20 +224,23 @@ impl Request {
         SignedRequest { signature: author.sign(&self.id().0), request: self }
     }
 
-    /// The content that must ride in this request's batch, if any.
-    pub fn inline_content(&self) -> Option<Content> {
-        match self.op {
-            Op::Save { content, .. } if content.size <= INLINE_BYTES => Some(content),
+    /// The content that the request saves, if any.
+    pub fn content(&self) -> Option<Content> {
+        match &self.op {
+            Op::Save { content, .. } => Some(*content),
+            Op::Call(call) => call.action.content(),
             _ => None,
         }
     }
 
+    /// The content that must ride in this request's batch, if any.
+    pub fn inline_content(&self) -> Option<Content> {
+        self.content().filter(|content| content.size <= INLINE_BYTES)
+    }
+
     /// The content that must have receipts instead, if any.
     pub fn large_content(&self) -> Option<Content> {
-        match self.op {
-            Op::Save { content, .. } if content.size > INLINE_BYTES => Some(content),
-            _ => None,
-        }
+        self.content().filter(|content| content.size > INLINE_BYTES)
     }
 
     /// Refuses a request that no ring would take, whatever its state.
@@ -235,12 +248,16 @@ impl Request {
         if self.key.path.len() > PATH_BYTES {
             return Err(Invalid::Malformed("a path may have at most 1024 bytes"));
         }
-        if matches!(self.op, Op::Save { .. } | Op::Delete { .. } | Op::Mark { .. })
-            && self.key.path.is_empty()
-        {
+        let (needs_path, metadata) = match &self.op {
+            Op::Save { metadata, .. } => (true, Some(metadata)),
+            Op::Delete { .. } => (true, None),
+            Op::Call(call) => (!matches!(call.action, Action::Configure(_)), call.action.metadata()),
+            _ => (false, None),
+        };
+        if needs_path && self.key.path.is_empty() {
             return Err(Invalid::Malformed("a file needs a path"));
         }
-        if let Op::Save { metadata, .. } | Op::Mark { metadata, .. } = &self.op
+        if let Some(metadata) = metadata
             && metadata.iter().map(|(name, value)| 8 + name.len() + value.len()).sum::<usize>()
                 > METADATA_BYTES
         {

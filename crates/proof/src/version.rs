@@ -21,6 +21,50 @@ pub struct Version {
     pub content: Option<Content>,
     #[borsh(deserialize_with = "decode_metadata")]
     pub metadata: Metadata,
+    pub stack: StackInfo,
+}
+
+/// S3's three states of a bucket. Keel keeps a file's history in each; the state decides what S3 shows of it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Versioning {
+    #[default]
+    Never,
+    Enabled,
+    Suspended,
+}
+
+/// How a version stands to the file's others. The ring alone sets this, so no writer can save or copy it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct StackInfo {
+    /// The project's state when the version was made.
+    pub versioning: Versioning,
+    /// See [`Version::null_version`]. `None` in the null version itself.
+    pub earlier_null: Option<VersionNumber>,
+    /// How many of the file's numbers, up to this one, went to rollbacks and to the versions that they removed.
+    pub undone: u32,
+    /// Set in a restoration: the latest entry that a rollback makes, which stands for an old version.
+    pub restores: Option<Restored>,
+}
+
+/// The old version that is current again. Number 0 means that the file is absent again.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Restored {
+    pub number: VersionNumber,
+    pub time: Time,
+}
+
+impl StackInfo {
+    /// For a save or a delete that follows `previous`.
+    pub fn after(previous: Option<&Version>, versioning: Versioning) -> Self {
+        Self {
+            versioning,
+            earlier_null: previous
+                .and_then(Version::null_version)
+                .filter(|_| versioning == Versioning::Enabled),
+            undone: previous.map_or(0, |previous| previous.stack.undone),
+            restores: None,
+        }
+    }
 }
 
 /// Accepts what borsh does, without first gathering and sorting. A listing decodes hundreds of these.
@@ -40,6 +84,44 @@ impl Version {
     /// 0 for a delete.
     pub fn size(&self) -> u64 {
         self.content.map_or(0, |content| content.size)
+    }
+
+    pub fn is_restoration(&self) -> bool {
+        self.stack.restores.is_some()
+    }
+
+    /// The number of the version that a restoration stands for, and otherwise its own.
+    pub fn original_number(&self) -> VersionNumber {
+        self.stack.restores.map_or(self.number, |restored| restored.number)
+    }
+
+    /// When the version that a restoration stands for was made, and otherwise when this one was.
+    pub fn original_time(&self) -> Time {
+        self.stack.restores.map_or(self.time, |restored| restored.time)
+    }
+
+    /// The newest version, up to this one, that was made while versioning was not enabled. S3 calls it `null`, and
+    /// shows no older one. If it has been removed since, the file has no null version.
+    pub fn null_version(&self) -> Option<VersionNumber> {
+        let is_null = self.stack.versioning != Versioning::Enabled && !self.is_restoration();
+        if is_null { Some(self.number) } else { self.stack.earlier_null }
+    }
+
+    /// How many saves and deletes this version is above an `older` one. Those that were rolled back do not count.
+    pub fn distance_from(&self, older: &Self) -> u64 {
+        let depth = |version: &Self| version.number.0.saturating_sub(version.stack.undone.into());
+        depth(self).saturating_sub(depth(older))
+    }
+
+    /// For the restoration of `old` that takes this version's place.
+    pub fn stack_of_restoration(&self, old: Option<&Self>) -> StackInfo {
+        let restored = old.map(|old| Restored { number: old.number, time: old.time });
+        StackInfo {
+            versioning: old.map_or(Versioning::Never, |old| old.stack.versioning),
+            earlier_null: self.null_version(),
+            undone: self.stack.undone.saturating_add(2),
+            restores: Some(restored.unwrap_or_default()),
+        }
     }
 }
 

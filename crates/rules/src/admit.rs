@@ -1,7 +1,7 @@
 //! What makes an entry valid, whatever the state.
 
-use keel_proof::limits::{ENTRY_BYTES, INLINE_BYTES, REQUEST_LIFETIME};
-use keel_proof::{Entry, Invalid, Op, RequestKey, Time};
+use keel_proof::limits::{ENTRY_BYTES, REQUEST_LIFETIME};
+use keel_proof::{Entry, Invalid, RequestKey, Time};
 
 use crate::Rules;
 
@@ -39,8 +39,8 @@ impl Rules {
 
     /// Content that does not ride in the batch must be safe on 2f+1 members already.
     fn check_receipts(&self, Entry { signed, receipts }: &Entry, time: Time) -> Result<(), Invalid> {
-        match signed.request.op {
-            Op::Save { content, .. } if content.size > INLINE_BYTES => {
+        match signed.request.large_content() {
+            Some(content) => {
                 content.check_shape()?;
                 self.committee.check_signers(receipts.iter().map(|receipt| receipt.server))?;
                 let project = signed.request.key.project;

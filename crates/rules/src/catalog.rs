@@ -15,7 +15,7 @@ use keel_proof::{Refusal, Request, RequestId, RingId, RingPlan, Succession, Time
 use keel_proof::{VersionNumber, encode};
 
 use crate::execution::{Execution, Step, require};
-use crate::files::number_of;
+use crate::files::{Write, number_of};
 
 /// As many as fit in a record beside the largest committee.
 const ANNOUNCED_CUTS: usize = 128;
@@ -37,8 +37,15 @@ fn put(
 ) -> Result<(), MissingNode> {
     let (key, content, metadata) = (record.key(), Some(Content::of_chunk(&[])), record.to_metadata());
     let previous = state.latest(&key)?;
-    let version =
-        Version { number: number_of(previous.as_ref()).next(), author, request, time, content, metadata };
+    let version = Version {
+        number: number_of(previous.as_ref()).next(),
+        author,
+        request,
+        time,
+        content,
+        metadata,
+        stack: Default::default(),
+    };
     state.add_version(&key, previous.as_ref(), &version)
 }
 
@@ -139,7 +146,7 @@ impl Execution {
 
     /// Deletes the record at the request's key.
     pub(crate) fn unpublish(&mut self, id: RequestId, request: &Request) -> Step {
-        self.write(id, request, Condition::Always, None, Default::default()).map(drop)
+        self.write(id, request, Write::delete(Condition::Always)).map(drop)
     }
 
     fn command_of<'a>(&self, administrators: &Administrators, order: &'a Order) -> Step<&'a Command> {

@@ -14,6 +14,7 @@ use keel_proof::{Batch, Block, Committee, Entry, Head, Invalid, Op, Outcome, Pro
 use keel_proof::{Ledger, Mandate, RequestId, RequestKey, Right, Time, View};
 
 use crate::admit::encoded_size;
+use crate::files::Write;
 use crate::{ENTRY_WEIGHT, Error, Executed, Rules, weight};
 
 /// Outcomes are forgotten this often, in microseconds, so that most batches hash nothing for it.
@@ -159,25 +160,26 @@ impl Execution {
         match &request.op {
             Op::Save { condition, content, metadata } => {
                 self.authorize_write(request)?;
-                return self.write(id, request, *condition, Some(*content), metadata.clone());
+                return self.write(id, request, Write::save(*condition, *content, metadata));
             }
             Op::Delete { condition } => {
                 self.authorize_write(request)?;
-                return self.write(id, request, *condition, None, Default::default());
+                return self.write(id, request, Write::delete(*condition));
             }
-            Op::Mark { condition, metadata, .. } => {
-                self.authorize_write(request)?;
-                return self.write(id, request, *condition, None, metadata.clone());
-            }
+            Op::Call(call) => return self.call(id, request, call),
             Op::Share { grants } => self.share(request, grants)?,
             Op::CopyRights { revision, grants } => self.copy_rights(request, *revision, grants)?,
             Op::Configure(changes) => self.configure(request, changes)?,
             Op::CopySettings { revision, settings } => self.copy_settings(request, *revision, *settings)?,
-            Op::Erase(number) => return self.erase(request, *number),
             Op::SetOwner(mandate) => self.set_owner(request, mandate)?,
             Op::Freeze(history) => self.freeze(request, *history)?,
             Op::Remove(proof) => self.remove(id, request, proof)?,
             Op::CancelRemoval(proof) => self.cancel_removal(id, request, proof)?,
+            Op::Erase(number) => {
+                if self.erase(request, *number)?.is_none() {
+                    return Ok(Outcome::Absent(Default::default()));
+                }
+            }
             Op::Import(fact) => self.import(request, fact)?,
             Op::FollowCatalog(successions) => self.follow_catalog(successions)?,
             Op::Order(order) => self.obey(id, request, order)?,
@@ -205,6 +207,7 @@ impl Execution {
         let new_second = is_new_second(self.parent.time, self.time);
         if new_second {
             self.state.forget_outcomes(self.time - OUTCOME_RETENTION)?;
+            self.state.forget_effects(self.time)?;
         }
         self.sweep(self.time.since(self.parent.time), self.outcomes.len())?;
         self.write_ledgers()?;
@@ -218,7 +221,9 @@ impl Execution {
     /// Whether `next` can follow this tidied batch with no hashing in between. It must not look back at the
     /// state that it begins with, as upkeep and splits do.
     pub(crate) fn runs_into(&self, next: &Block) -> Result<bool, MissingNode> {
-        let is_plain = |entry: &Entry| matches!(entry.signed.request.op, Op::Save { .. } | Op::Delete { .. });
+        let is_plain = |entry: &Entry| {
+            matches!(entry.signed.request.op, Op::Save { .. } | Op::Delete { .. } | Op::Call(_))
+        };
         Ok(self.successors.is_empty()
             && self.requeued.is_empty()
             && !is_new_second(self.time, next.head.time)

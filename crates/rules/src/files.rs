@@ -1,42 +1,60 @@
 //! Saves and deletes. A delete is a version, so a file's numbers never restart.
 
 use keel_proof::content::Content;
-use keel_proof::{Condition, Metadata, Op, Outcome, ProjectId, Request, RequestId, Version, VersionNumber};
+use keel_proof::upload::UploadId;
+use keel_proof::{Condition, Metadata, Outcome, ProjectId, Request, RequestId, StackInfo};
+use keel_proof::{Version, VersionNumber};
 
 use crate::execution::{Execution, Step};
 
+/// What a request asks a file's next version to be.
+pub(crate) struct Write {
+    pub condition: Condition,
+    /// `None` for a delete.
+    pub content: Option<Content>,
+    pub metadata: Metadata,
+    /// Whether a delete makes a version of a file that is absent.
+    pub even_if_absent: bool,
+    /// The upload that ends if the version is made.
+    pub completes: Option<UploadId>,
+}
+
+impl Write {
+    pub(crate) fn save(condition: Condition, content: Content, metadata: &Metadata) -> Self {
+        Self { content: Some(content), metadata: metadata.clone(), ..Self::delete(condition) }
+    }
+
+    pub(crate) fn delete(condition: Condition) -> Self {
+        Self { condition, content: None, metadata: Metadata::new(), even_if_absent: false, completes: None }
+    }
+}
+
 impl Execution {
-    /// Makes the file's next version, which with no content is a delete.
-    pub(crate) fn write(
-        &mut self,
-        id: RequestId,
-        request: &Request,
-        condition: Condition,
-        content: Option<Content>,
-        metadata: Metadata,
-    ) -> Step<Outcome> {
-        let previous = self.state.latest(&request.key)?;
-        let latest = number_of(previous.as_ref());
-        let live = previous.as_ref().is_some_and(|version| version.content.is_some());
+    /// Makes the file's next version.
+    pub(crate) fn write(&mut self, id: RequestId, request: &Request, write: Write) -> Step<Outcome> {
+        let (key, Write { condition, content, metadata, even_if_absent, completes }) = (&request.key, write);
+        let upload = completes.map(|upload| self.unfinished_upload(key, upload)).transpose()?;
+        let previous = self.state.latest(key)?;
+        let (latest, live) = (number_of(previous.as_ref()), is_live(previous.as_ref()));
         let holds = match condition {
             Condition::Always => true,
             Condition::Absent => !live,
             Condition::Version(expected) => latest == expected,
         };
         if !holds {
-            return Ok(Outcome::Conflict { latest, live });
+            return Ok(conflict_with(previous.as_ref()));
         }
-        if content.is_none() && !live && !matches!(request.op, Op::Mark { again: true, .. }) {
+        if content.is_none() && !live && !even_if_absent {
             return Ok(Outcome::Absent(latest));
         }
-        let number = latest.next();
-        let version =
-            Version { number, author: request.author, request: id, time: self.time, content, metadata };
-        if request.key.project == ProjectId::CATALOG {
+        let (number, time) = (latest.next(), self.time);
+        let stack = StackInfo::after(previous.as_ref(), self.ledger(key.project)?.settings.versioning);
+        let version = Version { number, author: request.author, request: id, time, content, metadata, stack };
+        if key.project == ProjectId::CATALOG {
             // Its history is the record of who administered what, and is kept for good.
-            self.state.add_version(&request.key, previous.as_ref(), &version)?;
+            self.state.add_version(key, previous.as_ref(), &version)?;
         } else {
-            self.supersede(&request.key, previous.as_ref(), &version)?;
+            self.supersede(key, previous.as_ref(), &version, upload.as_ref())?;
         }
         Ok(Outcome::Saved(number))
     }
@@ -45,4 +63,12 @@ impl Execution {
 /// 0 for a file that never existed.
 pub(crate) fn number_of(version: Option<&Version>) -> VersionNumber {
     version.map_or(VersionNumber(0), |version| version.number)
+}
+
+pub(crate) fn conflict_with(latest: Option<&Version>) -> Outcome {
+    Outcome::Conflict { latest: number_of(latest), live: is_live(latest) }
+}
+
+fn is_live(latest: Option<&Version>) -> bool {
+    latest.is_some_and(|version| version.content.is_some())
 }

@@ -8,6 +8,7 @@
 
 mod admit;
 mod appoint;
+mod calls;
 mod catalog;
 mod draft;
 mod execution;
@@ -18,11 +19,13 @@ mod rekey;
 mod removal;
 mod renewal;
 mod retention;
+mod rollback;
 mod settings;
 mod sharing;
 mod split;
 mod sweep;
 mod takeover;
+mod uploads;
 mod weight;
 
 use std::sync::Arc;

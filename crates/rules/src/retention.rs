@@ -5,49 +5,62 @@
 //! - Rings never wait for each other, so each has a part of a project's quota. The parts add up to it at most.
 //! - A ledger is written once a batch, however many of its project's files changed.
 
-use keel_proof::limits::HIDDEN;
 use keel_proof::map::MissingNode;
 use keel_proof::state::Note;
-use keel_proof::{Key, Ledger, Outcome, ProjectId, Refusal, Request, Right, Version, VersionNumber};
+use keel_proof::upload::Upload;
+use keel_proof::{Key, Ledger, ProjectId, Refusal, Request, Right, Version, VersionNumber};
 
 use crate::execution::{Execution, Step, require};
 
 impl Execution {
-    /// Makes `version` the latest, if the quota allows. A change that takes no more room always fits.
-    pub(crate) fn supersede(&mut self, key: &Key, previous: Option<&Version>, version: &Version) -> Step {
+    /// Makes `version` the latest, if the quota allows. The upload that it `completes` ends, and gives it its room.
+    pub(crate) fn supersede(
+        &mut self,
+        key: &Key,
+        previous: Option<&Version>,
+        version: &Version,
+        completes: Option<&Upload>,
+    ) -> Step {
         let before = self.ledger(key.project)?;
         let keep_versions = before.settings.keep_versions;
-        let kept = previous.filter(|_| keep_versions != Some(0) && !key.path.starts_with(HIDDEN));
-        let surplus = match kept.zip(keep_versions).and_then(|(kept, count)| kept.number.0.checked_sub(count))
-        {
-            Some(number) => self.state.old_version(key, VersionNumber(number))?,
+        // A restoration is dropped, since the version that it stands for is in the history already.
+        let replaced = previous.filter(|previous| !previous.is_restoration());
+        let kept = replaced.filter(|_| keep_versions != Some(0));
+        let surplus = match keep_versions {
+            Some(count) => self.state.oldest_version(key)?.filter(|old| version.distance_from(old) > count),
             None => None,
         };
         let mut ledger = before;
-        ledger.replace_latest(&key.path, previous, version);
+        ledger.replace_latest(previous, version);
         kept.iter().for_each(|kept| ledger.add_old(kept));
         surplus.iter().for_each(|surplus| ledger.remove_old(surplus));
-        let fits = before.allowance().is_none_or(|most| ledger.bytes() <= most.max(before.bytes()));
-        require(fits, Refusal::Quota)?;
+        completes.iter().for_each(|upload| ledger.remove_parts(upload.bytes));
+        require_room(&before, &ledger)?;
 
         self.state.add_version(key, kept, version)?;
         if let Some(surplus) = &surplus {
             self.state.remove_old_version(key, surplus.number)?;
+            self.release(surplus.size());
         }
-        self.release(surplus.as_ref().or(previous.filter(|_| kept.is_none())).map_or(0, Version::size));
-        if let (Some(_), None, Some(age)) = (kept, ledger.next_sweep, ledger.settings.keep_for()) {
+        if let Some(upload) = completes {
+            self.state.remove_upload(key, upload.id)?;
+            self.release(upload.bytes.saturating_sub(version.size()));
+        }
+        self.release(replaced.filter(|_| kept.is_none()).map_or(0, Version::size));
+        if let (1.., None, Some(age)) = (ledger.old_versions, ledger.next_sweep, ledger.settings.keep_for()) {
             self.queue_sweep(key.project, &mut ledger, self.time + age, None)?;
         }
         self.ledgers.insert(key.project, ledger);
         Ok(())
     }
 
-    pub(crate) fn erase(&mut self, request: &Request, number: VersionNumber) -> Step<Outcome> {
+    /// Gives the version, if it was kept.
+    pub(crate) fn erase(&mut self, request: &Request, number: VersionNumber) -> Step<Option<Version>> {
         self.authorize(request, Right::Own)?;
-        let latest = crate::files::number_of(self.state.latest(&request.key)?.as_ref());
-        require(number != latest, Refusal::Latest)?;
-        let erased = self.drop_old_version(&request.key, number)?;
-        Ok(if erased { Outcome::Saved(VersionNumber(0)) } else { Outcome::Absent(VersionNumber(0)) })
+        let is_current =
+            |latest: Version| number.0 > 0 && [latest.number, latest.original_number()].contains(&number);
+        require(!self.state.latest(&request.key)?.is_some_and(is_current), Refusal::Latest)?;
+        Ok(self.drop_old_version(&request.key, number)?)
     }
 
     /// For a project that a split cuts in two. Each half gets half of the room that is left.
@@ -60,9 +73,13 @@ impl Execution {
         Ok(())
     }
 
-    /// False if it was not kept.
-    pub(crate) fn drop_old_version(&mut self, key: &Key, number: VersionNumber) -> Result<bool, MissingNode> {
-        let Some(version) = self.state.old_version(key, number)? else { return Ok(false) };
+    /// Gives the version, if it was kept.
+    pub(crate) fn drop_old_version(
+        &mut self,
+        key: &Key,
+        number: VersionNumber,
+    ) -> Result<Option<Version>, MissingNode> {
+        let Some(version) = self.state.old_version(key, number)? else { return Ok(None) };
         let mut ledger = self.ledger(key.project)?;
         ledger.remove_old(&version);
         if !self.rules.committee.range.contains(key) {
@@ -71,7 +88,7 @@ impl Execution {
         }
         self.ledgers.insert(key.project, ledger);
         self.release(version.size());
-        self.state.remove_old_version(key, number).map(|()| true)
+        self.state.remove_old_version(key, number).map(|()| Some(version))
     }
 
     pub(crate) fn ledger(&self, project: ProjectId) -> Result<Ledger, MissingNode> {
@@ -92,4 +109,9 @@ impl Execution {
     pub(crate) fn release(&mut self, bytes: u64) {
         self.released = self.released.saturating_add(bytes);
     }
+}
+
+/// A change that takes no more room always fits.
+pub(crate) fn require_room(before: &Ledger, after: &Ledger) -> Step {
+    require(before.allowance().is_none_or(|most| after.bytes() <= most.max(before.bytes())), Refusal::Quota)
 }

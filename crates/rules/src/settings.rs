@@ -5,7 +5,7 @@
 //! first ring, so a copy that was delayed never replaces a newer one.
 
 use keel_proof::map::MissingNode;
-use keel_proof::{Key, Ledger, ProjectId, Refusal, Request, Right, Setting, Settings};
+use keel_proof::{Key, Ledger, ProjectId, Refusal, Request, Right, Setting, Settings, Versioning};
 
 use crate::execution::{Execution, Step, require};
 
@@ -40,7 +40,11 @@ impl Execution {
 
     /// New limits apply to the versions that are there already, so a sweep starts at once.
     fn set_settings(&mut self, project: ProjectId, settings: Settings) -> Step {
-        let mut ledger = Ledger { settings, ..self.ledger(project)? };
+        let before = self.ledger(project)?;
+        // S3 shows nothing below a version that was made before versioning began.
+        let is_unset = |settings: Settings| settings.versioning == Versioning::Never;
+        require(is_unset(before.settings) || !is_unset(settings), Refusal::Invalid)?;
+        let mut ledger = Ledger { settings, ..before };
         self.queue_sweep(project, &mut ledger, self.time, None)?;
         self.ledgers.insert(project, ledger);
         Ok(self.advance_revision(project)?)

@@ -3,9 +3,8 @@
 //! The split is a handover with two successors, which begin with the same state. So both halves carry on
 //! the ring's height, outcomes and rights.
 
-use keel_proof::limits::HIDDEN;
 use keel_proof::map::MissingNode;
-use keel_proof::{Command, Key, KeyRange, Mandate, Refusal, Request, RingId};
+use keel_proof::{Command, KeyRange, Mandate, Refusal, Request, RingId};
 
 use crate::execution::{Execution, Step, require};
 
@@ -28,8 +27,6 @@ impl Execution {
             Some(at) => at.clone(),
             None => self.state.middle(&current.range)?.ok_or(Refusal::Outdated)?,
         };
-        // Tools count on one order among a project's hidden files.
-        let at = if at.path.starts_with(HIDDEN) { Key::new(at.project, HIDDEN) } else { at };
         self.successors.extend(current.halves(&at, self.view).ok_or(Refusal::Invalid)?);
         self.split = Some(Box::new(mandate.clone()));
         if !at.path.is_empty() {

@@ -33,7 +33,7 @@ impl Execution {
         for (path, version) in versions {
             let key = Key { project, path };
             let replaced = reached.filter(|newer| newer.path == key.path).map(|newer| newer.time);
-            if self.has_expired(&settings, &key, &version, replaced)? {
+            if self.has_expired(&settings, &key, &version, replaced)? && !self.is_restored(&key, &version)? {
                 self.drop_old_version(&key, version.number)?;
             }
             reached = Some(Reached { path: key.path, number: version.number, time: version.time });
@@ -77,6 +77,11 @@ impl Execution {
         ledger.next_sweep.take().map_or(Ok(()), |due| self.state.remove_sweep(due, project))
     }
 
+    /// A version that a rollback has made current again never expires.
+    fn is_restored(&self, key: &Key, old: &Version) -> Result<bool, MissingNode> {
+        Ok(self.state.latest(key)?.is_some_and(|latest| latest.original_number() == old.number))
+    }
+
     /// `replaced` is `None` for the newest of a file's old versions.
     fn has_expired(
         &self,
@@ -94,7 +99,7 @@ impl Execution {
             return Ok(false);
         }
         let Some(latest) = self.state.latest(key)? else { return Ok(false) };
-        let behind = latest.number.0.saturating_sub(version.number.0);
+        let behind = latest.distance_from(version);
         Ok(is_past(latest.time) || settings.keep_versions.is_some_and(|count| behind > count))
     }
 }

@@ -20,7 +20,7 @@ pub fn weight(entry: &Entry) -> usize {
     let request = &entry.signed.request;
     let per_byte = match request.op {
         // Their metadata is only stored.
-        Op::Save { .. } | Op::Delete { .. } => 1,
+        Op::Save { .. } | Op::Delete { .. } | Op::Call(_) => 1,
         _ => WEIGHT_PER_BYTE,
     };
     let content = request.inline_content().map_or(0, |content| content.size as usize);

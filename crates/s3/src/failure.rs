@@ -25,6 +25,11 @@ impl Failure {
         error.set_status_code(status);
         Self(error)
     }
+
+    /// Whether an SDK takes it for the call's answer, and does not try again.
+    pub fn is_final(&self) -> bool {
+        self.0.status_code().is_some_and(|status| status.is_client_error())
+    }
 }
 
 impl From<S3Error> for Failure {
@@ -41,6 +46,7 @@ impl From<Error> for Failure {
                 return Self::custom("QuotaExceeded", http::StatusCode::FORBIDDEN, error.to_string());
             }
             (Error::Refused(Refusal::NotEmpty | Refusal::HasHistory), _) => S3ErrorCode::BucketNotEmpty,
+            (Error::Refused(Refusal::NoUpload), _) => S3ErrorCode::NoSuchUpload,
             (Error::NameTaken(_), _) => S3ErrorCode::BucketAlreadyExists,
             (_, Class::Usage) => S3ErrorCode::InvalidArgument,
             (_, Class::NotFound) => S3ErrorCode::NoSuchBucket,

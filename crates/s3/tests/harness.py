@@ -5,6 +5,7 @@ import http.client
 import json
 import os
 import random
+import re
 import subprocess
 import sys
 from concurrent.futures import ThreadPoolExecutor
@@ -71,6 +72,12 @@ class User:
         assert done.returncode == 0, done.stderr.decode()
         return done.stdout
 
+    def bytes_received(self):
+        """On the open TCP connections of a gateway that `gateway` started."""
+        sockets = self.run("ss", "-tinpOH").decode().splitlines()
+        own = [line for line in sockets if f"pid={self.environment['GATEWAY_PID']}," in line]
+        return sum(int(count) for line in own for count in re.findall(r"bytes_received:(\d+)", line))
+
     def sign(self, method, path, headers, payload="UNSIGNED-PAYLOAD"):
         """The headers of a request that no SDK would make."""
         auth = S3SigV4Auth(Credentials(*self.key), "s3", "keel")
@@ -89,6 +96,7 @@ def gateway(user, *arguments, users=1, **variables):
     command = ["keel", "s3", "--json", "--listen", "127.0.0.1:0", *map(str, arguments)]
     with subprocess.Popen(command, env=user.environment, stdout=subprocess.PIPE) as process:
         try:
+            variables["GATEWAY_PID"] = str(process.pid)
             told = [json.loads(process.stdout.readline()) for _ in range(users)]
             yield [User(user.environment | it["environment"] | {"KEEL_HOME": it["profile"]} | variables) for it in told]
         finally:

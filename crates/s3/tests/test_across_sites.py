@@ -8,7 +8,8 @@ from concurrent.futures import ThreadPoolExecutor
 from botocore.exceptions import ClientError
 
 import tools
-from harness import Bucket, Cluster, User, gateway
+from harness import MIB, Bucket, Cluster, User, gateway, noise
+from test_multipart import Upload
 
 LAB = ["keel-lab", "up", "--site", "tokyo"]
 
@@ -62,7 +63,7 @@ def test_tools_get_the_right_bytes_when_every_secondary_lies(tmp_path):
 
 
 def test_versioning_holds_across_a_split_when_the_secondaries_replay():
-    """The state of versioning is kept in the project's last ring, and the objects here are in its first too."""
+    """The project's first ring decides the state of versioning, and the objects here are in both its rings."""
     fault = 'fault=[{at_s=0,do="replay_old",target={role="secondary",count=16}}]'
     lab = Cluster(*LAB, "--set", fault)
     try:
@@ -83,6 +84,27 @@ def test_versioning_holds_across_a_split_when_the_secondaries_replay():
         assert [bucket.get(name) for name in "az"] == [b"versioned"] * 2
     finally:
         lab.stop()
+
+
+def test_uploads_outlive_a_split_and_completing_one_downloads_nothing():
+    demo = Cluster("keel", "demo")
+    try:
+        user = User(demo.environment)
+        with gateway(user) as (front,):
+            bucket, body = Bucket(front.boto(), "demo"), noise(20 * MIB)
+            uploads = [Upload(bucket, key).add(body) for key in "az"]
+            user.run("keel", "admin", "split", "--at", "demo/m", "--yes")
+            uploads += [Upload(bucket, key).add(body) for key in "by"]
+            pages = bucket.pages("list_multipart_uploads", 1)
+            assert [it["Key"] for page in pages for it in page.get("Uploads", [])] == list("abyz")
+            before = front.bytes_received()
+            for upload in uploads:
+                upload.complete()
+            assert front.bytes_received() - before < 5 * MIB
+            assert [bucket.get(key) == body for key in "abyz"] == [True] * 4
+            assert front.bytes_received() - before > 20 * MIB
+    finally:
+        demo.stop()
 
 
 def test_gateways_and_commands_of_one_profile_never_show_less_than_each_other():

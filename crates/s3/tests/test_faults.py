@@ -3,6 +3,7 @@
 import json
 import os
 import signal
+import time
 
 import pytest
 
@@ -44,6 +45,24 @@ def test_a_put_without_a_certificate_is_a_503_and_its_retry_applies_it_once(trou
         assert [put("late", 1), put("late", 2)] == [503, 503]
         signal_all(signal.SIGCONT)
         insist("late", range(3, 30))
+    assert len(versions(user, "late")) == 1
+
+
+def test_a_retry_succeeds_after_an_outage_that_outlasts_the_first_attempts_request(troubled):
+    user, signal_all = troubled
+    with gateway(user, "--timeout", "2") as (hasty,):
+
+        def statuses(key, attempts):
+            calls = ({"amz-sdk-invocation-id": key, "amz-sdk-request": f"attempt={number}"} for number in attempts)
+            return (hasty.request("PUT", f"/demo/{key}", call, b"once")[0] for call in calls)
+
+        assert 200 in statuses("warm", range(1, 30))
+        signal_all(signal.SIGSTOP)
+        assert list(statuses("late", [1])) == [503]
+        time.sleep(65)  # A request expires after 60 s.
+        signal_all(signal.SIGCONT)
+        assert 200 in statuses("healthy", range(1, 60))
+        assert 200 in statuses("late", range(2, 30))
     assert len(versions(user, "late")) == 1
 
 

@@ -50,7 +50,5 @@ def test_odd_requests(bucket):
     assert bucket.list_objects(Prefix="a+b c%20")["Prefix"] == "a+b c%20"
     with refused("InvalidArgument"):
         bucket.list_objects_v2(ContinuationToken="made up")
-    with refused("InvalidArgument"):
-        bucket.put("\U0010ffffs3/versioning")
     with refused("KeyTooLongError"):
         bucket.put("k" * 1025)

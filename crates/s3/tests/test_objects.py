@@ -2,24 +2,34 @@
 
 import base64
 import hashlib
+import secrets
 import hmac
 import zlib
 from datetime import timedelta
 
 import pytest
 
-from harness import MIB, Bucket, fetch, gateway, noise, refused
+from harness import MIB, Bucket, User, fetch, gateway, noise, refused
 
 
 def md5(body):
     return f'"{hashlib.md5(body).hexdigest()}"'
 
 
+def test_a_buckets_location_is_its_home_site(user, client):
+    sites = {it["BucketRegion"] for it in client.list_buckets()["Buckets"] if it["Name"] == "demo"}
+    name, (home,) = "test-" + secrets.token_hex(6), {"tokyo", "boston"} - sites if "boston" in sites else {"boston"}
+    bucket = Bucket(client, name)
+    bucket.create_bucket(CreateBucketConfiguration={"LocationConstraint": home})
+    assert bucket.get_bucket_location()["LocationConstraint"] == bucket.head_bucket()["BucketRegion"] == home
+    # Some tools sign for the location that they are told.
+    Bucket(User(user.environment | {"AWS_REGION": home}).boto(), name).put("a")
+
+
 def test_buckets_are_projects(user, client, bucket):
     assert bucket.name in [it["Name"] for it in client.list_buckets()["Buckets"]]
     assert bucket.name in user.run("keel", "project", "ls").decode()
     bucket.head_bucket()
-    assert bucket.get_bucket_location()["LocationConstraint"] == "keel"
     with refused("BucketAlreadyOwnedByYou"):
         bucket.create_bucket()
     with refused("InvalidBucketName"):
@@ -198,6 +208,13 @@ def test_signed_chunks(user, bucket, has_trailer):
     assert b"SignatureDoesNotMatch" in fetch("PUT", url, headers, body.replace("yz", "YZ"))[2]
     assert fetch("PUT", url, headers, body)[::2] == (200, b"")
     assert bucket.get("a") == b"wxyz"
+
+
+def test_a_presigned_url_is_valid_for_seven_days_at_most(client, bucket):
+    def status(seconds):
+        return fetch("PUT", client.generate_presigned_url("put_object", {"Bucket": bucket.name, "Key": "a"}, seconds), body=b"")[0]
+
+    assert [status(7 * 86400), status(7 * 86400 + 1), status(3650 * 86400)] == [200, 400, 400]
 
 
 def test_presigned_urls(client, bucket):

@@ -19,6 +19,55 @@ def versions(bucket, size=1000, **more):
     ]
 
 
+def ids(bucket, key):
+    return [id for _, id, *_ in versions(bucket, Prefix=key)]
+
+
+def test_a_copy_made_without_s3_has_no_bearing_on_other_versions(user, bucket):
+    bucket.versioning("Enabled")
+    for number in b"12":
+        for key in ["draft", "paper"]:
+            bucket.put(key, b"%s %c" % (key.encode(), number))
+    bucket.delete_object(Key="draft", VersionId="2")
+    user.run("keel", "cp", f"keel://{bucket.name}/draft", f"keel://{bucket.name}/paper")
+    assert ids(bucket, "paper") == ["3", "2", "1"]
+    bucket.delete_object(Key="paper", VersionId=bucket.put("paper", b"a slip")["VersionId"])
+    kept = [user.run("keel", "cat", "--version", number, f"keel://{bucket.name}/paper") for number in [1, 2, 3]]
+    assert kept == [b"paper 1", b"paper 2", b"draft 1"]
+
+
+def test_deleting_a_version_evicts_no_other(user, bucket):
+    bucket.versioning("Enabled")
+    user.run("keel", "project", "set", bucket.name, "--keep-versions", "2")
+    for body in [b"good", b"bad", b"worse"]:
+        bucket.put("a", body)
+    for id, left in [("3", ["2", "1"]), ("2", ["1"])]:
+        bucket.delete_object(Key="a", VersionId=id)
+        assert ids(bucket, "a") == left
+    assert bucket.get("a") == b"good"
+    later = [bucket.put("a")["VersionId"] for _ in range(2)]
+    assert ids(bucket, "a") == [*reversed(later), "1"] and min(map(int, later)) > 3
+
+
+def test_no_file_holds_the_state_of_versioning(user, bucket):
+    bucket.versioning("Enabled")
+    for number in range(3):
+        bucket.put("a")
+    for name in ["\U0010ffffs3/versioning", "versioning"]:
+        user.run("keel", "cp", "-", f"keel://{bucket.name}/{name}", input=b"off")
+        user.run("keel", "rm", f"keel://{bucket.name}/{name}")
+    assert (bucket.get_bucket_versioning().get("Status"), ids(bucket, "a")) == ("Enabled", ["3", "2", "1"])
+
+
+def test_deleting_the_null_version_erases_that_version_alone(user, bucket):
+    for body in [b"first", b"second"]:
+        bucket.put("a", body)
+    bucket.versioning("Enabled")
+    bucket.delete_object(Key="a", VersionId="null")
+    assert versions(bucket) == []
+    assert user.run("keel", "cat", "--version", "1", f"keel://{bucket.name}/a") == b"first"
+
+
 def test_the_three_states(bucket):
     assert "Status" not in bucket.get_bucket_versioning()
     bucket.put("a", b"overwritten")

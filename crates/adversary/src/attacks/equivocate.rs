@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use keel_machine::Peer;
 use keel_proof::state::State;
-use keel_proof::{Ballot, Blob, Claim, Hash, Head, Outcome, Phase, Position, RingId, ServerId, View};
+use keel_proof::{Ballot, Blob, Claim, Hash, Head, Phase, Position, RingId, ServerId, View};
 use keel_rules::Rules;
 use keel_wire::Message;
 use keel_wire::ring::{Parcel, ToMember, ViewChange, Vote};
@@ -139,11 +139,7 @@ impl Equivocate {
                 && !draft.is_closed()
                 && let Ok(outcome) = draft.push(entry.clone())
             {
-                contents.push(if matches!(outcome, Outcome::Saved(_)) {
-                    content.clone()
-                } else {
-                    Blob::default()
-                });
+                contents.push(if outcome.is_applied() { content.clone() } else { Blob::default() });
             }
         }
         let (block, executed) = draft.finish().ok()?;

@@ -1,6 +1,7 @@
 //! What programs hold: a [`Client`] for the connections, and a [`User`] for each person behind it.
 
 mod across;
+mod calls;
 mod catalog;
 mod confirmation;
 mod content;
@@ -26,6 +27,7 @@ use tokio::sync::Notify;
 use crate::Error;
 use crate::core::{Core, Done, Operation, Session, Windows};
 use crate::driver::{Driver, lock};
+pub use calls::Applied;
 pub(crate) use catalog::Records;
 use confirmation::Confirmation;
 pub use content::{Draft, Staged};

@@ -48,7 +48,7 @@ impl User {
 
     /// The first ring gets a copy too. That gives it its part of the quota, and shows that its settings were still
     /// current after the other rings' revisions had been read.
-    async fn copy_settings(&self, project: ProjectId) -> Result<(), Error> {
+    pub(super) async fn copy_settings(&self, project: ProjectId) -> Result<(), Error> {
         'attempts: for _ in 0..COPY_ATTEMPTS {
             let parts = self.ledgers(project, Recency::Fresh).await?;
             let (decided, held) = (parts[0].settings, Vec::from_iter(parts.iter().map(|part| part.bytes())));

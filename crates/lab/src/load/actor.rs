@@ -136,6 +136,9 @@ impl Line<'_> {
             keel_proof::Outcome::Saved(version) => (Outcome::Ok, Some(version.0)),
             keel_proof::Outcome::Conflict { latest, .. } => (Outcome::Conflict, Some(latest.0)),
             keel_proof::Outcome::Absent(version) => (Outcome::Absent, Some(version.0)),
+            keel_proof::Outcome::Applied(_) | keel_proof::Outcome::Repeated(_) => {
+                unreachable!("the load makes no calls")
+            }
             keel_proof::Outcome::Refused(why) => {
                 self.record.error = Some(why.to_string());
                 (Outcome::Refused, None)

@@ -2,6 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use super::node::key_and_value;
 use super::open::{Cut, Open, Reached, Tree, Value};
 use super::{Cursor, Link, Map, MissingNode, NodeSource};
 use crate::{Work, encode};
@@ -41,6 +42,29 @@ impl Editor {
         Cursor::new(rest).find(&mut nodes, key)?.map(|item| item.decode()).transpose()
     }
 
+    /// The value of the last key that is at least `first` and less than `past`.
+    pub(crate) fn last_in_range<T: BorshDeserialize>(
+        &self,
+        section: &[u8],
+        first: &[u8],
+        past: &[u8],
+    ) -> Result<Option<T>, MissingNode> {
+        let mut nodes = &*self.base.nodes;
+        let last = match self.sections.reach(section) {
+            Reached::Sealed(link) => {
+                let root =
+                    Cursor::new(Some(link.clone())).find(&mut nodes, section)?.and_then(|item| item.link());
+                root.map_or(Ok(None), |root| Tree::Sealed(root).last_before(nodes, past))?
+            }
+            Reached::Child(tree) => tree.last_before(nodes, past)?,
+            Reached::Absent | Reached::Value(_) => None,
+        };
+        let entry = last.as_deref().map(key_and_value).filter(|(key, _)| *key >= first);
+        entry
+            .map(|(_, value)| borsh::from_slice(value).map_err(|_| MissingNode(self.base.root())))
+            .transpose()
+    }
+
     /// A section begins with its first key. Its name has 1 to 255 bytes.
     pub(crate) fn insert(
         &mut self,
@@ -64,7 +88,17 @@ impl Editor {
 
     /// Removes every key before this one, for the price of one removal.
     pub(crate) fn remove_before(&mut self, section: &[u8], key: &[u8]) -> Result<(), MissingNode> {
-        self.cut(section, key, Cut::Before)
+        self.remove_range(section, &[], key)
+    }
+
+    /// Removes every key that is at least `first` and less than `past`, at a price that does not grow with their number.
+    pub(crate) fn remove_range(
+        &mut self,
+        section: &[u8],
+        first: &[u8],
+        past: &[u8],
+    ) -> Result<(), MissingNode> {
+        self.cut(section, past, Cut::From(first.min(past)))
     }
 
     pub(crate) fn remove_section(&mut self, section: &[u8]) -> Result<(), MissingNode> {

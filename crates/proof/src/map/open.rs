@@ -76,6 +76,25 @@ impl Tree {
         }
     }
 
+    /// The entry with the last key that is less than `key`.
+    pub(super) fn last_before(
+        &self,
+        nodes: &dyn NodeSource,
+        key: &[u8],
+    ) -> Result<Option<Vec<u8>>, MissingNode> {
+        let node = match self {
+            Self::Sealed(link) => &Open::copy_of(&*link.load(nodes)?),
+            Self::Open(node) => node,
+        };
+        let index = node.place(key);
+        if node.level == 0 {
+            return Ok(index.checked_sub(1).map(|last| node.entry(last).to_vec()));
+        }
+        // No node below the root is empty, so this looks into two children at most.
+        let children = node.slots[..=index].iter().rev().filter_map(|slot| slot.child.as_ref());
+        children.map(|child| child.last_before(nodes, key)).find_map(Result::transpose).transpose()
+    }
+
     /// Opens the way to a key, and gives the tree that hangs from it.
     pub(super) fn nested(
         &mut self,
@@ -105,10 +124,11 @@ impl Tree {
         Ok(())
     }
 
-    /// Removes `key` itself, or else everything before it.
+    /// Removes `key` itself, or else a range that ends before it.
     pub(super) fn remove(&mut self, nodes: &dyn NodeSource, key: &[u8], cut: Cut) -> Result<(), MissingNode> {
         self.open(nodes)?.remove(nodes, key, cut)?;
-        while let Self::Open(root) = self
+        // A node that is numbered counts as sealed, or the root would depend on which batches were hashed.
+        while let Self::Open(root @ Open { serial: None, .. }) = self
             && root.level > 0
             && root.slots.len() < 2
         {
@@ -161,9 +181,10 @@ impl Tree {
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Cut {
+pub(super) enum Cut<'a> {
     At,
-    Before,
+    /// The range begins with this key.
+    From(&'a [u8]),
 }
 
 impl Open {
@@ -251,16 +272,36 @@ impl Open {
     }
 
     fn remove(&mut self, nodes: &dyn NodeSource, key: &[u8], cut: Cut) -> Result<(), MissingNode> {
-        let index = self.place(key);
-        let spent = if self.level > 0 {
-            let child = self.slots[index].below().open(nodes)?;
-            child.remove(nodes, key, cut)?;
-            child.slots.is_empty()
-        } else {
-            cut == Cut::At && self.holds(index, key)
+        let last = self.place(key);
+        let first = match cut {
+            Cut::At => last,
+            Cut::From(start) => self.place(start),
         };
-        let start = if cut == Cut::Before { 0 } else { index };
-        self.slots.drain(start..index + usize::from(spent));
+        if self.level == 0 {
+            self.slots.drain(first..last + usize::from(cut == Cut::At && self.holds(last, key)));
+            return Ok(());
+        }
+        // The children between these two go whole, unread.
+        self.remove_in_child(nodes, last, key, cut)?;
+        if first < last {
+            self.slots.drain(first + 1..last);
+            self.remove_in_child(nodes, first, key, cut)?;
+        }
+        Ok(())
+    }
+
+    fn remove_in_child(
+        &mut self,
+        nodes: &dyn NodeSource,
+        index: usize,
+        key: &[u8],
+        cut: Cut,
+    ) -> Result<(), MissingNode> {
+        let child = self.slots[index].below().open(nodes)?;
+        child.remove(nodes, key, cut)?;
+        if child.slots.is_empty() {
+            self.slots.remove(index);
+        }
         Ok(())
     }
 }

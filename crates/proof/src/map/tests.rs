@@ -13,6 +13,7 @@ enum Change {
     Insert(u8, Vec<u8>, usize),
     Remove(u8, Vec<u8>),
     RemoveBefore(u8, Vec<u8>),
+    RemoveRange(u8, Vec<u8>, Vec<u8>),
 }
 
 /// Most changes go to one section, so that it grows deep while the table of sections splits too.
@@ -26,6 +27,7 @@ fn change() -> impl Strategy<Value = Change> {
         300 => (place(), size).prop_map(|((section, key), size)| Change::Insert(section, key, size)),
         100 => place().prop_map(|(section, key)| Change::Remove(section, key)),
         1 => place().prop_map(|(section, key)| Change::RemoveBefore(section, key)),
+        2 => (place(), place()).prop_map(|((section, past), (_, first))| Change::RemoveRange(section, past, first)),
     ]
 }
 
@@ -39,10 +41,18 @@ fn apply(map: &Map, model: &mut Model, changes: &[Change]) -> Map {
     for change in changes {
         let (Change::Insert(section, key, _)
         | Change::Remove(section, key)
-        | Change::RemoveBefore(section, key)) = change;
+        | Change::RemoveBefore(section, key)
+        | Change::RemoveRange(section, key, _)) = change;
         let (name, place) = ([*section], (*section, key.clone()));
         assert_eq!(editor.get::<Vec<u8>>(&name, key).unwrap().as_ref(), model.get(&place));
+        let first = &key[..key.len() / 2];
+        let last = model.range((*section, first.to_vec())..place.clone()).next_back();
+        assert_eq!(editor.last_in_range::<Vec<u8>>(&name, first, key).unwrap().as_ref(), last.map(|it| it.1));
         match change {
+            Change::RemoveRange(.., first) => {
+                editor.remove_range(&name, first, key).unwrap();
+                model.retain(|other, _| other.0 != *section || !(first..key).contains(&&other.1));
+            }
             Change::Insert(.., size) => {
                 editor.insert(&name, key, &vec![*size as u8; *size]).unwrap();
                 model.insert(place, vec![*size as u8; *size]);

@@ -51,10 +51,15 @@ impl Changes {
     /// Forgets the outcomes of earlier batches' requests that expired before `time`. If there are none,
     /// the root does not change.
     pub fn forget_outcomes(&mut self, time: Time) -> Result<(), MissingNode> {
-        let (mut reader, cutoff) = (self.before().0.reader(), schema::expiry_key(time));
-        let mut outcomes = reader.section(OUTCOMES)?;
-        if outcomes.seek(&mut reader, &[])?.is_some_and(|oldest| oldest.key() < cutoff.as_slice()) {
-            self.map.remove_before(OUTCOMES, &cutoff)?;
+        self.forget_before(OUTCOMES, &schema::expiry_key(time))
+    }
+
+    /// Removes a section's keys below `cutoff`, if earlier batches left any.
+    pub(super) fn forget_before(&mut self, section: &[u8], cutoff: &[u8]) -> Result<(), MissingNode> {
+        let mut reader = self.before().0.reader();
+        let mut entries = reader.section(section)?;
+        if entries.seek(&mut reader, &[])?.is_some_and(|oldest| oldest.key() < cutoff) {
+            self.map.remove_before(section, cutoff)?;
         }
         Ok(())
     }

@@ -90,12 +90,15 @@ impl Changes {
             && let Some(version) = self.map.get::<Version>(name, key)?
         {
             let mut ledger = self.ledger(project)?;
+            let before = ledger.bytes();
             if name == section(project, Part::Files) {
-                ledger.remove_latest(&String::from_utf8_lossy(key), &version);
-            } else {
+                ledger.remove_latest(&version);
+            } else if name == section(project, Part::History) {
                 ledger.remove_old(&version);
+            } else {
+                ledger.remove_parts(version.size());
             }
-            ledger.cede(version.size());
+            ledger.cede(before.saturating_sub(ledger.bytes()));
             self.set_ledger(project, &ledger)?;
         }
         self.map.remove(name, key)

@@ -1,7 +1,8 @@
 //! The answer to each query. The server that proves and the client that verifies both run this code.
 
 use super::schema::{self, OUTCOMES, Part, REVOKED, section};
-use crate::limits::{HIDDEN, PAGE_ITEMS, PAGE_PROOF_BYTES};
+use super::uploads;
+use crate::limits::{PAGE_ITEMS, PAGE_PROOF_BYTES};
 use crate::map::{Fetch, MissingNode, Reader};
 use crate::{Found, Key, KeyRange, Listed, Outcome, ProjectId, PublicKey, Query, RequestKey, Right};
 use crate::{Version, VersionNumber};
@@ -23,6 +24,10 @@ pub(super) fn answer(map: &mut Reader<impl Fetch>, range: &KeyRange, query: &Que
         Query::Takeovers(key) => Ok(Found::Takeovers(
             map.get(&section(key.project, Part::Ledger), schema::TAKEOVERS)?.unwrap_or_default(),
         )),
+        Query::Parts { key, upload, from, limit } => {
+            uploads::parts(map, key, *upload, *from, *limit).map(Found::Parts)
+        }
+        Query::Uploads { prefix, from } => uploads::uploads(map, range, prefix, from).map(Found::Uploads),
         Query::Ledger(key) => {
             Ok(Found::Ledger(map.get(&section(key.project, Part::Ledger), &[])?.unwrap_or_default()))
         }
@@ -85,7 +90,7 @@ fn history(
 }
 
 /// A page also ends on the size of its proof, since deleted files cost work and fill no page.
-fn is_full(map: &Reader<impl Fetch>, items: usize, limit: u32) -> bool {
+pub(super) fn is_full(map: &Reader<impl Fetch>, items: usize, limit: u32) -> bool {
     items >= limit.clamp(1, PAGE_ITEMS) as usize || map.fetched_bytes() > PAGE_PROOF_BYTES
 }
 
@@ -132,8 +137,7 @@ impl Listing<'_> {
     }
 
     fn covers(&self, path: &str) -> bool {
-        let prefix = &self.prefix.path;
-        path.starts_with(prefix) && path.starts_with(HIDDEN) == prefix.starts_with(HIDDEN)
+        path.starts_with(&self.prefix.path)
     }
 
     /// Up to and including the first delimiter after the prefix.

@@ -1,5 +1,6 @@
 //! A ring's state: files, rights and outcomes, in a Merkle map.
 
+mod calls;
 mod changes;
 mod contents;
 mod halves;
@@ -7,6 +8,7 @@ mod lookup;
 mod schema;
 mod spot_checks;
 mod upkeep;
+mod uploads;
 
 use std::sync::Arc;
 

@@ -10,10 +10,14 @@
 //! | a project's history | path, falling number | an earlier `Version` |
 //! | a project's ledger | nothing | `Ledger` |
 //! | a project's ledger | `takeovers` | every `Takeover`, oldest first |
+//! | a project's uploads | path, upload id | `Upload` |
+//! | a project's upload parts | path, upload id, part number | a `Version` with the part's number |
 //! | sweeps | when it is due, project | `Sweep` |
+//! | calls | period, hash of author, file and token | `Effect` |
 //!
 //! Rights have a section of their own because a stranger is shown the proof that they have none.
 
+use crate::upload::UploadId;
 use crate::{ProjectId, RequestKey, ServerId, Time, VersionNumber};
 
 pub(super) const RING: &[u8] = &[0];
@@ -21,6 +25,7 @@ pub(super) const OUTCOMES: &[u8] = &[1];
 pub(super) const REVOKED: &[u8] = &[2];
 const PROJECT: u8 = 3;
 pub(super) const SWEEPS: &[u8] = &[4];
+pub(super) const CALLS: &[u8] = &[5];
 
 /// A key in a project's ledger section.
 pub(super) const TAKEOVERS: &[u8] = b"takeovers";
@@ -34,6 +39,14 @@ pub(super) enum Part {
     Files = 1,
     History = 2,
     Ledger = 3,
+    Uploads = 4,
+    UploadParts = 5,
+}
+
+impl Part {
+    fn is_among(part: u8, parts: &[Self]) -> bool {
+        parts.iter().any(|other| *other as u8 == part)
+    }
 }
 
 /// What the rules remember for themselves. No query reads a note.
@@ -70,7 +83,9 @@ pub(super) fn project_of(section: &[u8]) -> Option<ProjectId> {
 pub(super) fn place_of(path: &str, section: &[u8]) -> Option<Vec<u8>> {
     match section.last().copied()? {
         part if part == Part::Files as u8 => Some(path.into()),
-        part if part == Part::History as u8 => Some(history_prefix(path)),
+        part if Part::is_among(part, &[Part::History, Part::Uploads, Part::UploadParts]) => {
+            Some(history_prefix(path))
+        }
         _ => None,
     }
 }
@@ -79,7 +94,7 @@ pub(super) fn place_of(path: &str, section: &[u8]) -> Option<Vec<u8>> {
 pub(super) fn versions_of(section: &[u8]) -> Option<ProjectId> {
     let [PROJECT, id @ .., part] = section else { return None };
     let project = ProjectId(u128::from_be_bytes(id.try_into().ok()?));
-    [Part::Files as u8, Part::History as u8].contains(part).then_some(project)
+    Part::is_among(*part, &[Part::Files, Part::History, Part::UploadParts]).then_some(project)
 }
 
 pub(super) fn outcome_key(request: &RequestKey) -> [u8; 40] {
@@ -103,6 +118,14 @@ pub(super) fn history_key(path: &str, number: VersionNumber) -> Vec<u8> {
     let mut key = history_prefix(path);
     key.extend((!number.0).to_be_bytes());
     key
+}
+
+pub(super) fn upload_key(path: &str, id: UploadId) -> Vec<u8> {
+    [&history_prefix(path)[..], &id.begun.0.to_be_bytes(), &id.request.to_be_bytes()].concat()
+}
+
+pub(super) fn part_key(path: &str, upload: UploadId, number: u16) -> Vec<u8> {
+    [&upload_key(path, upload)[..], &number.to_be_bytes()].concat()
 }
 
 pub(super) fn path_in_history(key: &[u8]) -> Option<String> {

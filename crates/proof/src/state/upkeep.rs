@@ -37,6 +37,12 @@ impl Changes {
         self.map.get(&section(key.project, Part::History), &schema::history_key(&key.path, number))
     }
 
+    pub fn oldest_version(&self, key: &Key) -> Result<Option<Version>, MissingNode> {
+        let [first, past] =
+            [schema::history_prefix(&key.path), schema::history_key(&key.path, VersionNumber(0))];
+        self.map.last_in_range(&section(key.project, Part::History), &first, &past)
+    }
+
     pub fn remove_old_version(&mut self, key: &Key, number: VersionNumber) -> Result<(), MissingNode> {
         self.map.remove(&section(key.project, Part::History), &schema::history_key(&key.path, number))
     }
@@ -60,9 +66,9 @@ impl Changes {
         Ok(versions)
     }
 
-    /// Removes a project's rights and all its versions, for the price of three removals.
+    /// Removes a project's rights, versions and uploads, for the price of five removals.
     pub fn clear_project(&mut self, project: ProjectId) -> Result<(), MissingNode> {
-        let parts = [Part::Rights, Part::Files, Part::History];
+        let parts = [Part::Rights, Part::Files, Part::History, Part::Uploads, Part::UploadParts];
         parts
             .into_iter()
             .try_for_each(|part| self.map.remove_before(&section(project, part), schema::PAST_ALL))

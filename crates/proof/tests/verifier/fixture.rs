@@ -63,5 +63,6 @@ pub fn version(number: u64, live: bool) -> Version {
         time: Time(6),
         content: live.then(|| Content::of_chunk(&number.to_le_bytes())),
         metadata: Metadata::new(),
+        stack: StackInfo::default(),
     }
 }

@@ -77,10 +77,10 @@ fn node_bytes() {
     let section = "03 00*15 09 01";
     assert_bytes(
         leaf.bytes(),
-        &format!("00 01 00*7 12 {section}  0100 5500 61  01 00*7 04*32 05*32 06 00*7 00 00*4"),
+        &format!("00 01 00*7 12 {section}  0100 5c00 61  01 00*7 04*32 05*32 06 00*7 00 00*4  00 00 00*4 00"),
     );
     assert_bytes(root.bytes(), &format!("00 02 00*7 00  1200 2000 {section} {}", leaf.hash()));
-    assert_bytes(&state.root().0, "5e584195eb367eb8cb0a17a2595fcbc49bd25bb4e308aa8f8c983a7bb010047e");
+    assert_bytes(&state.root().0, "3d0c9f9fd4d0c52f63ee89fc46b0aa1e709ecff452fe435fca0e0e789f391226");
 }
 
 /// Where nodes split is part of the format too, since every member must find the same root.
@@ -96,7 +96,7 @@ fn the_root_of_many_changes() {
     }
     assert_bytes(
         &changes.finish().unwrap().root().0,
-        "0841405cb38b4084ac8900afdb53dfacb78551696040a3820d20f48f71a13a8b",
+        "fa2277c3122f7a9dda20102eaa08c863cc04341e4e765a58489f99100a46e73e",
     );
 }
 

@@ -73,8 +73,7 @@ impl Ring {
     fn plain_listing(&self, prefix: &str, delimiter: Option<&str>) -> Vec<Listed> {
         let listed = |(path, versions): (&String, &Vec<Version>)| {
             let version = versions.last().filter(|version| version.content.is_some())?.clone();
-            let is_hidden = path.starts_with(limits::HIDDEN) && prefix.is_empty();
-            let rest = path.strip_prefix(prefix).filter(|_| !is_hidden)?;
+            let rest = path.strip_prefix(prefix)?;
             Some(match delimiter.and_then(|delimiter| Some((rest.split_once(delimiter)?.0, delimiter))) {
                 Some((name, delimiter)) => Listed::Folder { path: [prefix, name, delimiter].concat() },
                 None => Listed::File { path: path.clone(), version },

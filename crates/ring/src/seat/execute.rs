@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use keel_machine::{Action, Peer, Pinned, Write};
 use keel_proof::content::{ChunkId, Content};
-use keel_proof::{Blob, Block, Entry, Hash, Height, Invalid, Outcome, ServerId, View};
+use keel_proof::{Blob, Block, Entry, Hash, Height, Invalid, ServerId, View};
 use keel_rules::{Error, Executed};
 use keel_wire::ring::Parcel;
 
@@ -171,7 +171,7 @@ pub(super) fn saved_inline<'a>(
     block.batch.entries.iter().zip(&executed.outcomes).enumerate().filter_map(
         |(index, (entry, (_, outcome)))| {
             let request = &entry.signed.request;
-            let content = request.inline_content().filter(|_| matches!(outcome, Outcome::Saved(_)))?;
+            let content = request.inline_content().filter(|_| outcome.is_applied())?;
             Some((index, ChunkId { project: request.key.project, hash: content.root }, content))
         },
     )

@@ -12,7 +12,7 @@
 use std::time::Duration;
 
 use keel_machine::{Action, Event, Instant, Part, Ticket, Write};
-use keel_proof::{Epoch, Head, Mandate, Op, Outcome, RingId, ServerId};
+use keel_proof::{Epoch, Head, Mandate, Op, RingId, ServerId};
 use keel_wire::admin::Stocktaking;
 use keel_wire::ring::ToMember;
 
@@ -56,7 +56,7 @@ impl Membership {
         self.updates += held.executed.outcomes.len() as u64;
         let Some(stocktaking) = &mut self.stocktaking else { return };
         for (entry, (_, outcome)) in held.block.batch.entries.iter().zip(&held.executed.outcomes) {
-            if let (Op::Save { content, .. }, Outcome::Saved(_)) = (&entry.signed.request.op, outcome) {
+            if let Some(content) = entry.signed.request.content().filter(|_| outcome.is_applied()) {
                 stocktaking.bytes = stocktaking.bytes.saturating_add(content.size);
             }
         }

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use keel_machine::Instant;
 use keel_proof::map::MissingNode;
-use keel_proof::{Blob, Hash, Height, Outcome, Time};
+use keel_proof::{Blob, Hash, Height, Time};
 use keel_rules::{Draft, ENTRY_WEIGHT, Error};
 use keel_wire::ring::{Parcel, ToMember};
 
@@ -109,7 +109,7 @@ impl Seat {
             let pending = self.pool.get(&request).expect("only a pooled request is dequeued");
             weight += pending.weight;
             match draft.push(pending.update.entry.clone()) {
-                Ok(Outcome::Saved(_)) => contents.push(pending.update.content.clone()),
+                Ok(outcome) if outcome.is_applied() => contents.push(pending.update.content.clone()),
                 Ok(_) => contents.push(Blob::default()),
                 // It has expired, or is in an earlier block. If it still matters, it will be sent again.
                 Err(Error::Invalid(_)) => self.pool.remove(&request),

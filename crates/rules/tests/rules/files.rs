@@ -50,8 +50,15 @@ fn a_version_records_its_request_and_the_heads_time() {
     );
     let (number, request) = (VersionNumber(1), entry.signed.request.id());
     ring.submit(entry);
-    let version =
-        Version { number, author: public(OWNER), request, time: ring.time, content: Some(content), metadata };
+    let version = Version {
+        number,
+        author: public(OWNER),
+        request,
+        time: ring.time,
+        content: Some(content),
+        metadata,
+        stack: Default::default(),
+    };
     assert_eq!(ring.tip.state.latest(&file("a")), Ok(Some(version)));
 }
 
@@ -90,15 +97,4 @@ fn a_project_always_has_an_owner() {
 fn no_right_goes_to_a_key_that_anyone_can_sign_for() {
     let grants = vec![(PublicKey([0; 32]), Some(Right::Write))];
     assert_eq!(Ring::with_project().run(OWNER, file(""), Op::Share { grants }), INVALID);
-}
-
-#[test]
-fn a_mark_is_a_delete_that_can_be_repeated() {
-    let mark = |again| Op::Mark { condition: Condition::Always, metadata: Metadata::new(), again };
-    let mut ring = Ring::with_project();
-    assert_eq!(ring.run(OWNER, file("a"), mark(false)), Outcome::Absent(VersionNumber(0)));
-    assert_eq!(ring.run(OWNER, file("a"), mark(true)), saved(1));
-    assert_eq!(ring.run(OWNER, file("a"), save(Condition::Absent, b"a")), saved(2));
-    assert_eq!(ring.run(OWNER, file("a"), mark(false)), saved(3));
-    assert_eq!(ring.run(GUEST, file("a"), mark(true)), DENIED);
 }

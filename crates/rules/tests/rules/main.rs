@@ -1,6 +1,7 @@
 //! Every block here is drafted as by a leader, then checked as by a member and replayed as by a secondary.
 
 mod batches;
+mod calls;
 mod catalog;
 mod files;
 mod imports;

@@ -7,7 +7,13 @@ use keel_proof::*;
 use crate::ring::*;
 
 const DAY: u64 = 24 * 3600;
-const FOR_EVER: Settings = Settings { keep_seconds: None, keep_versions: None, quota: None, reserved: 0 };
+const FOR_EVER: Settings = Settings {
+    keep_seconds: None,
+    keep_versions: None,
+    quota: None,
+    reserved: 0,
+    versioning: Versioning::Never,
+};
 const OVER_QUOTA: Outcome = Outcome::Refused(Refusal::Quota);
 
 impl Ring {
@@ -26,7 +32,7 @@ impl Ring {
         assert_eq!(self.run(OWNER, file(""), Op::Configure(changes)), DONE);
     }
 
-    fn put(&mut self, path: &str, size: usize) -> Outcome {
+    pub fn put(&mut self, path: &str, size: usize) -> Outcome {
         self.run(OWNER, file(path), save(Condition::Always, &vec![7; size]))
     }
 
@@ -35,22 +41,22 @@ impl Ring {
     }
 
     /// One heartbeat, this many seconds after the last block.
-    fn beat(&mut self, seconds: u64) {
+    pub fn beat(&mut self, seconds: u64) {
         self.wait(Duration::from_secs(seconds));
         self.commit(self.draft());
     }
 
-    fn look_up(&self, query: Query) -> Found {
+    pub fn look_up(&self, query: Query) -> Found {
         self.tip.state.prove(&self.tip.head.range, &query).unwrap().0
     }
 
-    fn numbers(&self, path: &str) -> Vec<u64> {
+    pub fn numbers(&self, path: &str) -> Vec<u64> {
         let history = self.look_up(Query::History { key: file(path), before: None, limit: 1000 });
         let Found::History(versions) = history else { panic!("{history:?}") };
         versions.iter().map(|version| version.number.0).collect()
     }
 
-    fn ledger(&self) -> Ledger {
+    pub fn ledger(&self) -> Ledger {
         let Found::Ledger(ledger) = self.look_up(Query::Ledger(file(""))) else { panic!() };
         ledger
     }
@@ -145,12 +151,4 @@ fn a_quota_counts_old_versions_and_never_stands_in_the_way_of_making_room() {
     assert_eq!([ring.put("b", 1), ring.delete("a")], [OVER_QUOTA, saved(3)]);
     ring.run(OWNER, file("a"), Op::Erase(VersionNumber(1)));
     assert_eq!([ring.put("b", 11), ring.put("b", 10)], [OVER_QUOTA, saved(1)]);
-}
-
-#[test]
-fn a_hidden_file_keeps_no_history() {
-    let (mut ring, hidden) = (Ring::with_project(), format!("{}part", limits::HIDDEN));
-    ring.put(&hidden, 5);
-    ring.put(&hidden, 6);
-    assert_eq!(ring.ledger(), Ledger { live_bytes: 6, ..Ledger::default() });
 }

@@ -4,13 +4,12 @@ use futures_util::{StreamExt, stream};
 use keel_client::{Error, Pick, Recency};
 use keel_proof::catalog::{self, Project};
 use keel_proof::removal::History;
-use keel_proof::{Invalid, Right};
+use keel_proof::{Invalid, Setting, Versioning};
 use s3s::dto::*;
 use s3s::{S3Request, S3Response};
 
 use super::{Reply, show};
-use crate::REGION;
-use crate::bucket::{Account, Versioning};
+use crate::bucket::{Account, Attempt};
 use crate::failure::{Result, fail};
 
 const LOOKUPS_AT_ONCE: usize = 256;
@@ -48,7 +47,19 @@ async fn describe(account: &Account, project: Project) -> Result<Option<Bucket>>
     let record =
         account.user.stat(&catalog::project_key(&project.name), Pick::Latest, account.recency).await?;
     let creation_date = record.as_ref().and_then(|record| show::time(record.time));
-    Ok(Some(Bucket { name: Some(project.name), creation_date, bucket_region: Some(REGION.into()) }))
+    Ok(Some(Bucket { bucket_region: home_of(account, &project), name: Some(project.name), creation_date }))
+}
+
+/// A bucket's location is the name of its project's home site.
+fn home_of(account: &Account, project: &Project) -> Option<String> {
+    Some(account.user.client().directory().sites.get(&project.home)?.name.clone())
+}
+
+/// Only a member of the project is told.
+async fn location(account: &Account, bucket: &str) -> Result<Option<String>> {
+    let project = account.user.client().project(bucket).await?;
+    account.user.right(project.id, account.recency).await?.ok_or(Error::Denied)?;
+    Ok(home_of(account, &project))
 }
 
 /// The project is at home at the gateway's site, unless the location names another.
@@ -86,7 +97,7 @@ pub async fn delete_bucket(
     bucket.recency = Recency::Fresh;
     // Without a right there is nothing to look at, but there may be a removal to finish.
     if account.user.right(bucket.project, Recency::Fresh).await?.is_some()
-        && bucket.timeline(Recency::Fresh).await?.now() != Versioning::Never
+        && account.user.versioning(bucket.project, Recency::Fresh).await? != Versioning::Never
         && bucket.shows_versions("").await?
     {
         fail!(BucketNotEmpty, "delete every version and delete marker first");
@@ -96,16 +107,16 @@ pub async fn delete_bucket(
 }
 
 pub async fn head_bucket(account: &Account, request: S3Request<HeadBucketInput>) -> Reply<HeadBucketOutput> {
-    account.bucket(&request.input.bucket).await?.require(Right::Read).await?;
-    Ok(S3Response::new(HeadBucketOutput { bucket_region: Some(REGION.into()), ..Default::default() }))
+    let bucket_region = location(account, &request.input.bucket).await?;
+    Ok(S3Response::new(HeadBucketOutput { bucket_region, ..Default::default() }))
 }
 
 pub async fn get_bucket_location(
     account: &Account,
     request: S3Request<GetBucketLocationInput>,
 ) -> Reply<GetBucketLocationOutput> {
-    account.bucket(&request.input.bucket).await?.require(Right::Read).await?;
-    Ok(S3Response::new(GetBucketLocationOutput { location_constraint: Some(REGION.to_owned().into()) }))
+    let location_constraint = location(account, &request.input.bucket).await?.map(Into::into);
+    Ok(S3Response::new(GetBucketLocationOutput { location_constraint }))
 }
 
 pub async fn get_bucket_versioning(
@@ -113,7 +124,7 @@ pub async fn get_bucket_versioning(
     request: S3Request<GetBucketVersioningInput>,
 ) -> Reply<GetBucketVersioningOutput> {
     let bucket = account.bucket(&request.input.bucket).await?;
-    let status = match bucket.timeline(bucket.recency).await?.now() {
+    let status = match bucket.user.versioning(bucket.project, bucket.recency).await? {
         Versioning::Never => None,
         Versioning::Enabled => Some(BucketVersioningStatus::ENABLED),
         Versioning::Suspended => Some(BucketVersioningStatus::SUSPENDED),
@@ -135,6 +146,8 @@ pub async fn put_bucket_versioning(
         Some(BucketVersioningStatus::SUSPENDED) => Versioning::Suspended,
         _ => fail!(MalformedXML, "versioning is either Enabled or Suspended"),
     };
-    account.bucket(&request.input.bucket).await?.set_versioning(state).await?;
+    let (bucket, attempt) =
+        (account.bucket(&request.input.bucket).await?, Attempt::of(&request.headers, &format!("{state:?}")));
+    bucket.user.configure_once(bucket.project, Setting::Versioning(state), attempt.token).await?;
     Ok(S3Response::new(Default::default()))
 }

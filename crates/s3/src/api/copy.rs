@@ -19,54 +19,55 @@ use crate::failure::{Result, fail};
 pub async fn copy_object(account: &Account, request: S3Request<CopyObjectInput>) -> Reply<CopyObjectOutput> {
     let S3Request { input, headers, .. } = request;
     let bucket = account.bucket(&input.bucket).await?;
-    let (key, conditions) = (bucket.key(&input.key)?, Conditions::of(&headers, "")?);
-    // A retry is answered before the source is looked at, since the first attempt may have replaced it.
-    let attempt = Attempt::of(&headers, &input.copy_source.format_to_string());
-    if attempt.is_retry()
-        && let Some((written, version)) = bucket.written(&key, attempt).await?
-        && let Some(content) = version.content
-    {
-        let labels = Labels(version.metadata);
-        return Ok(copied(&labels, labels.etag(content), &written, None));
-    }
-    let (source, is_of_a_version) = source(account, &input.copy_source, &headers).await?;
+    let (key, conditions) = (bucket.key(&input.key), Conditions::of(&headers, "")?);
+    let (attempt, mut own) = (Attempt::of(&headers, &input.copy_source.format_to_string()), None);
+    // The source is read within the attempt, since an earlier attempt may have replaced it.
+    let copy = async {
+        let (source, is_of_a_version) = source(account, &input.copy_source, &headers).await?;
+        let labels =
+            labels_of_copy(account, &input, &headers, &source, source.key == key && !is_of_a_version).await?;
+        let staged = bucket.user.stage_copy(&source.key, source.content, &key).await?;
+        own = Some((labels.clone(), source.id));
+        bucket.write(&key, Change::Save { staged, labels, completes: None }, &conditions, attempt).await
+    };
+    let applied = bucket.once(&key, attempt, copy).await?;
+    let (written, (labels, source_id)) = (Written::of(applied)?, own.filter(|_| !applied.is_repeat).unzip());
+    let labels = bucket.labels_of(&key, &written, labels).await?;
+    let result = CopyObjectResult {
+        e_tag: labels.saved_etag().and_then(show::etag),
+        last_modified: show::time(written.time),
+        ..Default::default()
+    };
+    Ok(S3Response::new(CopyObjectOutput {
+        copy_object_result: Some(with_checksum!(result, labels.checksum())),
+        copy_source_version_id: show::id(source_id.flatten()),
+        version_id: show::id(written.id),
+        ..Default::default()
+    }))
+}
+
+async fn labels_of_copy(
+    account: &Account,
+    input: &CopyObjectInput,
+    headers: &HeaderMap,
+    source: &Found,
+    is_onto_itself: bool,
+) -> Result<Labels> {
     let old = &source.object.labels;
     let labels = match input.metadata_directive.as_ref().map(MetadataDirective::as_str) {
-        Some(MetadataDirective::REPLACE) => Labels::of_request(&headers)?,
-        None | Some(MetadataDirective::COPY) if source.key == key && !is_of_a_version => {
+        Some(MetadataDirective::REPLACE) => Labels::of_request(headers)?,
+        None | Some(MetadataDirective::COPY) if is_onto_itself => {
             fail!(InvalidRequest, "a copy of an object onto itself must replace its metadata");
         }
         None | Some(MetadataDirective::COPY) => old.description(),
         Some(_) => fail!(InvalidArgument, "the metadata directive is COPY or REPLACE"),
     };
     let mut checksum = old.checksum();
-    let wanted = input.checksum_algorithm.and_then(|name| Algorithm::named(name.as_str()));
+    let wanted = input.checksum_algorithm.as_ref().and_then(|name| Algorithm::named(name.as_str()));
     if wanted.is_some() && wanted != checksum.as_ref().map(|checksum| checksum.algorithm) {
-        checksum = digests(account, &source, 0..source.content.size, wanted).await?.1;
+        checksum = digests(account, source, 0..source.content.size, wanted).await?.1;
     }
-    let labels = labels.with_digests(&source.etag(), checksum.as_ref());
-    let staged = bucket.user.stage_copy(&source.key, source.content, &key).await?;
-    let written = bucket.write(&key, Change::Save(staged), labels.clone(), &conditions, attempt).await?;
-    Ok(copied(&labels, source.etag(), &written, show::id(source.id)))
-}
-
-fn copied(
-    labels: &Labels,
-    etag: String,
-    written: &Written,
-    source_id: Option<String>,
-) -> S3Response<CopyObjectOutput> {
-    let result = CopyObjectResult {
-        e_tag: show::etag(etag),
-        last_modified: show::time(written.time),
-        ..Default::default()
-    };
-    S3Response::new(CopyObjectOutput {
-        copy_object_result: Some(with_checksum!(result, labels.checksum())),
-        copy_source_version_id: source_id,
-        version_id: show::id(written.id),
-        ..Default::default()
-    })
+    Ok(labels.with_digests(&source.etag(), checksum.as_ref()))
 }
 
 /// The range is read, since only its bytes can give its MD5. It is not sent back.
@@ -76,21 +77,22 @@ pub async fn upload_part_copy(
 ) -> Reply<UploadPartCopyOutput> {
     let S3Request { input, headers, .. } = request;
     let (bucket, number) = (account.bucket(&input.bucket).await?, part_number(input.part_number)?);
+    let key = bucket.key(&input.key);
     let (upload, (source, _)) = tokio::try_join!(
-        bucket.upload(&input.key, &input.upload_id),
+        bucket.upload(&key, &input.upload_id),
         source(account, &input.copy_source, &headers)
     )?;
     let range = source_range(input.copy_source_range.as_deref(), source.content.size)?;
 
-    let (key, ranges) = (bucket.part_key(&upload, number), [(source.content, range.clone())]);
+    let ranges = [(source.content, range.clone())];
     let ((md5, checksum), staged) = tokio::try_join!(
-        digests(account, &source, range, upload.algorithm),
+        digests(account, &source, range, upload.plan.algorithm),
         bucket.user.stage_joined(&source.key, &ranges, &key)
     )?;
     let etag = hex::encode(md5);
-    let time = bucket
-        .save_part(&upload, number, staged, Labels::default().with_digests(&etag, checksum.as_ref()))
-        .await?;
+    let labels = Labels::default().with_digests(&etag, checksum.as_ref());
+    let attempt = Attempt::of(&headers, &format!("part {number} {etag}"));
+    let time = bucket.save_part(&upload, number, staged, labels, attempt).await?;
 
     let result =
         CopyPartResult { e_tag: show::etag(etag), last_modified: show::time(time), ..Default::default() };

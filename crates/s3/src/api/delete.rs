@@ -5,12 +5,14 @@ use std::collections::BTreeMap;
 use futures_util::{StreamExt, stream};
 use http::HeaderMap;
 use keel_client::Recency;
+use keel_proof::Versioning;
+use keel_proof::call::Effect;
 use s3s::dto::{DeleteObjectInput, DeleteObjectOutput, DeleteObjectsInput, DeleteObjectsOutput};
 use s3s::dto::{DeletedObject, ETag, Error, ObjectIdentifier};
 use s3s::{S3Request, S3Response};
 
 use super::{Reply, show};
-use crate::bucket::{Account, Attempt, Bucket, Change, Conditions, Labels, VersionId, Versioning};
+use crate::bucket::{Account, Attempt, Bucket, Change, Conditions, VersionId, Written};
 use crate::failure::{Result, fail};
 
 const MOST_OBJECTS: usize = 1000;
@@ -97,21 +99,26 @@ async fn delete(
     conditions: &Conditions,
     headers: &HeaderMap,
 ) -> Result<DeletedObject> {
-    let key = bucket.key(path)?;
-    let id = match version_id.as_deref().map(str::parse).transpose()? {
-        // That is the object itself, which any writer may delete.
-        Some(VersionId::Null) if bucket.timeline(Recency::Fresh).await?.now() == Versioning::Never => None,
-        id => id,
+    let key = bucket.key(path);
+    let id = version_id.as_deref().map(str::parse).transpose()?;
+    let attempt = Attempt::of(headers, &format!("delete {id:?}"));
+    let work = async {
+        // The null version of a bucket that was never versioned is the object itself, which any writer may delete.
+        let is_the_object = id == Some(VersionId::Null)
+            && bucket.user.versioning(bucket.project, Recency::Fresh).await? == Versioning::Never;
+        match id.filter(|_| !is_the_object) {
+            Some(_) if !conditions.is_none() => {
+                fail!(NotImplemented, "deleting one version takes no condition")
+            }
+            Some(id) => bucket.erase(&key, id, attempt).await,
+            None => bucket.write(&key, Change::Delete, conditions, attempt).await,
+        }
     };
-    let marker = match id {
-        Some(_) if !conditions.is_none() => fail!(NotImplemented, "deleting one version takes no condition"),
-        Some(id) => {
-            bucket.erase(&key, id).await?.filter(|erased| erased.content.is_none()).map(|marker| marker.id)
-        }
-        None => {
-            let (change, attempt) = (Change::Delete { again: false }, Attempt::of(headers, "delete"));
-            bucket.write(&key, change, Labels::default(), conditions, attempt).await?.id
-        }
+    let applied = bucket.once(&key, attempt, work).await?;
+    let marker = match applied.effect {
+        Effect::Nothing => None,
+        Effect::Erased { was_delete } => id.filter(|_| was_delete),
+        _ => Written::of(applied)?.id,
     };
     Ok(DeletedObject {
         key: Some(key.path),

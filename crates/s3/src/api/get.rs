@@ -6,15 +6,15 @@ use bytes::Bytes;
 use http::header::{CONTENT_RANGE, CONTENT_TYPE, ETAG, LAST_MODIFIED};
 use http::{HeaderMap, HeaderName, HeaderValue};
 use keel_client::{Pick, WHOLE};
-use keel_proof::Key;
 use keel_proof::content::{CHUNK_BYTES, Content};
+use keel_proof::{Key, Versioning};
 use s3s::dto::{GetObjectInput, GetObjectOutput, GetObjectTaggingInput, GetObjectTaggingOutput};
 use s3s::dto::{HeadObjectInput, HeadObjectOutput, Range, StreamingBlob};
 use s3s::{S3Error, S3Request, S3Response, s3_error};
 use tokio_util::io::ReaderStream;
 
 use super::{Reply, show};
-use crate::bucket::{Account, Bucket, Conditions, Object, STANDARD_HEADERS, Verdict, VersionId, Versioning};
+use crate::bucket::{Account, Bucket, Conditions, Object, STANDARD_HEADERS, Verdict, VersionId};
 use crate::failure::{Failure, Result, fail};
 
 /// How much of a large object is handed to the connection at a time.
@@ -25,7 +25,7 @@ pub struct Found {
     pub key: Key,
     pub object: Object,
     pub content: Content,
-    /// `None` in a bucket that had never been versioned.
+    /// `None` for a current version that was saved before the bucket was ever versioned.
     pub id: Option<VersionId>,
     /// The bytes that were asked for, if they came along.
     bytes: Option<Bytes>,
@@ -90,7 +90,7 @@ pub async fn find(
     id: Option<&str>,
     bytes: Option<ops::Range<u64>>,
 ) -> Result<Found> {
-    let (key, id) = (bucket.key(path)?, id.map(str::parse::<VersionId>).transpose()?);
+    let (key, id) = (bucket.key(path), id.map(str::parse::<VersionId>).transpose()?);
     let (latest, bytes) = match bytes.filter(|_| id.is_none()) {
         Some(range) => bucket.user.peek(&key, Pick::Latest, range, bucket.recency).await?.value,
         None => (bucket.user.stat(&key, Pick::Latest, bucket.recency).await?.value, None),
@@ -100,10 +100,11 @@ pub async fn find(
         None => s3_error!(NoSuchKey, "there is no such object"),
     };
     let latest = latest.ok_or_else(missing)?;
-    let timeline = bucket.timeline_until(latest.time).await?;
+    let is_versioned =
+        id.is_some() || latest.stack.versioning != Versioning::Never || latest.is_restoration();
     let object = match id {
-        Some(id) => bucket.stack(&key, latest, &timeline).find(id).await?,
-        None => Object::of(latest, &timeline),
+        Some(id) => bucket.find(&key, &latest, id).await?,
+        None => Object::current(latest),
     };
     let object = object.ok_or_else(missing)?;
     let Some(content) = object.content else {
@@ -112,7 +113,7 @@ pub async fn find(
         let headers = [("x-amz-delete-marker", "true".into()), ("x-amz-version-id", object.id.to_string())];
         return Err(with_headers(error, header_map(headers)));
     };
-    let id = (id.is_some() || timeline.now() != Versioning::Never).then_some(object.id);
+    let id = is_versioned.then_some(object.id);
     Ok(Found { key, object, content, id, bytes })
 }
 

@@ -6,7 +6,7 @@ use s3s::{S3Request, S3Response, dto};
 
 use super::Reply;
 use super::show::{self, Names};
-use crate::bucket::{Account, Bucket, Labels, Listing, Object};
+use crate::bucket::{Account, Bucket, Labels, Listing};
 use crate::failure::{Result, fail};
 
 struct Ask<'a> {
@@ -96,7 +96,7 @@ pub async fn list_objects_v2(
 
 impl Ask<'_> {
     async fn page(&self, bucket: Bucket<'_>) -> Result<Page> {
-        let mut listing = Listing::new(bucket, bucket.key(self.prefix)?, self.after);
+        let mut listing = Listing::new(bucket, bucket.key(self.prefix), self.after);
         (listing.delimiter, listing.wanted) = (self.delimiter, self.size as u32 + 1);
         let (mut page, mut last) = (Page::default(), None);
         while let Some(item) = listing.next().await? {
@@ -113,7 +113,7 @@ impl Ask<'_> {
                     page.objects.extend(version.content.map(|content| dto::Object {
                         key: Some(self.names.of(&path)),
                         size: Some(content.size as i64),
-                        last_modified: show::time(Object::time_of(&version)),
+                        last_modified: show::time(version.original_time()),
                         owner: self.owners.then(|| show::owner(version.author)).flatten(),
                         e_tag: show::etag(Labels(version.metadata).etag(content)),
                         storage_class: show::standard(),

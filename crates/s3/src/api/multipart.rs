@@ -1,6 +1,7 @@
 //! Writing an object in parts.
 
-use keel_client::{Recency, WHOLE};
+use keel_client::WHOLE;
+use keel_proof::upload::MOST_PARTS;
 use s3s::dto::{AbortMultipartUploadInput, AbortMultipartUploadOutput, ChecksumType, CompletedPart};
 use s3s::dto::{CompleteMultipartUploadInput, CompleteMultipartUploadOutput};
 use s3s::dto::{CreateMultipartUploadInput, CreateMultipartUploadOutput, UploadPartInput, UploadPartOutput};
@@ -8,11 +9,9 @@ use s3s::{S3Request, S3Response};
 
 use super::body::{Body, Received};
 use super::{Reply, show};
-use crate::bucket::{Account, Attempt, Change, Conditions, Labels, Part, Upload, Written};
+use crate::bucket::{Account, Attempt, Change, Conditions, Labels, Part, Plan, Written};
 use crate::checksum::{Algorithm, Checksum, Hasher, with_checksum};
 use crate::failure::{Result, fail};
-
-const MOST_PARTS: i32 = 10_000;
 
 /// S3's limit, for every part but the last.
 const SMALLEST_PART: u64 = 5 * 1024 * 1024;
@@ -30,20 +29,12 @@ pub async fn create_multipart_upload(
         Some(ChecksumType::COMPOSITE) if algorithm.is_some_and(|it| it != Algorithm::Crc64Nvme) => false,
         Some(_) => fail!(InvalidRequest, "that type of checksum does not go with that algorithm"),
     };
-    let upload = Upload {
-        id: Upload::new_id(),
-        path: bucket.key(&input.key)?.path,
-        started: keel_net::now(),
-        author: bucket.user.key(),
-        description: Labels::of_request(&headers)?,
-        algorithm,
-        full_object,
-    };
-    bucket.begin_upload(&upload).await?;
+    let plan = Plan { description: Labels::of_request(&headers)?, algorithm, full_object };
+    let id = bucket.begin_upload(&bucket.key(&input.key), plan, Attempt::of(&headers, "begin")).await?;
     Ok(S3Response::new(CreateMultipartUploadOutput {
         bucket: Some(input.bucket),
         key: Some(input.key),
-        upload_id: Some(upload.id),
+        upload_id: Some(id.to_string()),
         checksum_algorithm: input.checksum_algorithm,
         checksum_type: input.checksum_type,
         ..Default::default()
@@ -53,57 +44,48 @@ pub async fn create_multipart_upload(
 pub async fn upload_part(account: &Account, request: S3Request<UploadPartInput>) -> Reply<UploadPartOutput> {
     let S3Request { input, headers, trailing_headers: trailers, mut extensions, .. } = request;
     let (bucket, number) = (account.bucket(&input.bucket).await?, part_number(input.part_number)?);
-    // Any age will do here, since saving the part finds out whether the upload has ended.
-    let upload = match bucket.find_upload(&input.key, &input.upload_id, Recency::NEVER_BACKWARD).await {
-        Ok(Some(upload)) => upload,
-        _ => bucket.upload(&input.key, &input.upload_id).await?,
-    };
+    let upload = bucket.upload(&bucket.key(&input.key), &input.upload_id).await?;
     let body = Body { bytes: input.body, headers: &headers, trailers, backlog: extensions.remove() };
-    let Received { staged, etag, checksum } =
-        body.stage(bucket, &bucket.part_key(&upload, number), upload.algorithm).await?;
-    bucket
-        .save_part(&upload, number, staged, Labels::default().with_digests(&etag, checksum.as_ref()))
-        .await?;
+    let Received { staged, etag, checksum } = body.stage(bucket, &upload.key, upload.plan.algorithm).await?;
+    let labels = Labels::default().with_digests(&etag, checksum.as_ref());
+    let attempt = Attempt::of(&headers, &format!("part {number} {etag}"));
+    bucket.save_part(&upload, number, staged, labels, attempt).await?;
     Ok(S3Response::new(with_checksum!(
         UploadPartOutput { e_tag: show::etag(etag), ..Default::default() },
         checksum
     )))
 }
 
-/// Completing an upload again, with the same parts, gets the first answer.
+/// One request ends the upload and saves the object. Completing an upload again, with the same parts, gets the first answer.
 pub async fn complete_multipart_upload(
     account: &Account,
     request: S3Request<CompleteMultipartUploadInput>,
 ) -> Reply<CompleteMultipartUploadOutput> {
     let S3Request { mut input, headers, .. } = request;
     let bucket = account.bucket(&input.bucket).await?;
-    let (key, conditions) = (bucket.key(&input.key)?, Conditions::of(&headers, "")?);
+    let (key, conditions) = (bucket.key(&input.key), Conditions::of(&headers, "")?);
     let named = input.multipart_upload.take().and_then(|upload| upload.parts).unwrap_or_default();
     let etag = etag_of(&named)?;
-    let upload = bucket.find_upload(&input.key, &input.upload_id, Recency::Fresh).await?;
-    let attempt =
-        Attempt::named(&format!("{} {etag}", input.upload_id), upload.as_ref().map(|it| it.started));
-    let earlier = bucket.written(&key, attempt).await?;
-    let (written, labels) = match (earlier, &upload) {
-        (Some((written, version)), _) => (written, Labels(version.metadata)),
-        (None, None) => fail!(NoSuchUpload, "there is no such upload; it may have been aborted"),
-        (None, Some(upload)) => {
-            let parts = chosen(&named, bucket.parts(upload).await?)?;
-            let sizes: Vec<_> = parts.iter().map(|part| part.content.size).collect();
-            if input.mpu_object_size.is_some_and(|size| size as u64 != sizes.iter().sum::<u64>()) {
-                fail!(InvalidRequest, "the parts do not add up to x-amz-mp-object-size");
-            }
-            let checksum = checksum_of(upload, &parts, &headers)?;
-            let labels =
-                upload.description.clone().with_digests(&etag, checksum.as_ref()).with_part_sizes(&sizes);
-            let ranges: Vec<_> = parts.iter().map(|part| (part.content, WHOLE)).collect();
-            let staged = bucket.user.stage_joined(&bucket.parts_key(upload), &ranges, &key).await?;
-            (bucket.write(&key, Change::Save(staged), labels.clone(), &conditions, attempt).await?, labels)
+    let (attempt, mut own) = (Attempt::to_complete(&input.upload_id, &etag), None);
+    let complete = async {
+        let upload = bucket.upload(&key, &input.upload_id).await?;
+        let parts = chosen(&named, bucket.parts(&upload).await?)?;
+        let sizes: Vec<_> = parts.iter().map(|part| part.content.size).collect();
+        if input.mpu_object_size.is_some_and(|size| size as u64 != sizes.iter().sum::<u64>()) {
+            fail!(InvalidRequest, "the parts do not add up to x-amz-mp-object-size");
         }
+        let checksum = checksum_of(&upload.plan, &parts, &headers)?;
+        let labels = upload.plan.description.with_digests(&etag, checksum.as_ref()).with_part_sizes(&sizes);
+        let ranges: Vec<_> = parts.iter().map(|part| (part.content, WHOLE)).collect();
+        let staged = bucket.user.stage_joined(&key, &ranges, &key).await?;
+        own = Some(labels.clone());
+        bucket
+            .write(&key, Change::Save { staged, labels, completes: Some(upload.id) }, &conditions, attempt)
+            .await
     };
-    if let Some(upload) = upload {
-        bucket.end_upload(&upload).await?;
-    }
+    let applied = bucket.once(&key, attempt, complete).await?;
+    let written = Written::of(applied)?;
+    let labels = bucket.labels_of(&key, &written, own.filter(|_| !applied.is_repeat)).await?;
     Ok(completed(input, etag, &written, labels.checksum()))
 }
 
@@ -129,16 +111,17 @@ pub async fn abort_multipart_upload(
     account: &Account,
     request: S3Request<AbortMultipartUploadInput>,
 ) -> Reply<AbortMultipartUploadOutput> {
-    let bucket = account.bucket(&request.input.bucket).await?;
-    bucket.end_upload(&bucket.upload(&request.input.key, &request.input.upload_id).await?).await?;
+    let S3Request { input, headers, .. } = request;
+    let (bucket, attempt) = (account.bucket(&input.bucket).await?, Attempt::of(&headers, &input.upload_id));
+    bucket.abort_upload(&bucket.key(&input.key), &input.upload_id, attempt).await?;
     Ok(S3Response::new(Default::default()))
 }
 
-pub fn part_number(number: i32) -> Result<i32> {
-    if !(1..=MOST_PARTS).contains(&number) {
-        fail!(InvalidArgument, "a part's number is from 1 to {MOST_PARTS}");
+pub fn part_number(number: i32) -> Result<u16> {
+    match u16::try_from(number) {
+        Ok(number @ 1..=MOST_PARTS) => Ok(number),
+        _ => fail!(InvalidArgument, "a part's number is from 1 to {MOST_PARTS}"),
     }
-    Ok(number)
 }
 
 /// The MD5 of the parts' MD5s, and their number.
@@ -196,15 +179,15 @@ fn is_named_by(part: &Part, name: &CompletedPart) -> bool {
 }
 
 /// The object's checksum, which must be the one that the request claims, if it claims one.
-fn checksum_of(upload: &Upload, parts: &[Part], headers: &http::HeaderMap) -> Result<Option<Checksum>> {
+fn checksum_of(plan: &Plan, parts: &[Part], headers: &http::HeaderMap) -> Result<Option<Checksum>> {
     let claimed =
         Algorithm::ALL.into_iter().find_map(|algorithm| Some((algorithm, headers.get(algorithm.header())?)));
-    let Some(algorithm) = upload.algorithm.or(claimed.map(|(algorithm, _)| algorithm)) else {
+    let Some(algorithm) = plan.algorithm.or(claimed.map(|(algorithm, _)| algorithm)) else {
         return Ok(None);
     };
     let parts: Option<Vec<_>> =
         parts.iter().map(|part| Some((part.labels.checksum()?, part.content.size))).collect();
-    let checksum = parts.and_then(|parts| match upload.full_object || upload.algorithm.is_none() {
+    let checksum = parts.and_then(|parts| match plan.full_object || plan.algorithm.is_none() {
         true => Checksum::combined(algorithm, &parts),
         false => Checksum::composite(algorithm, &parts),
     });

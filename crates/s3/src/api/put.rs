@@ -5,20 +5,21 @@ use s3s::{S3Request, S3Response};
 
 use super::body::{Body, Received};
 use super::{Reply, show};
-use crate::bucket::{Account, Attempt, Change, Conditions, Labels};
+use crate::bucket::{Account, Attempt, Change, Conditions, Labels, Written};
 use crate::checksum::with_checksum;
 
 pub async fn put_object(account: &Account, request: S3Request<PutObjectInput>) -> Reply<PutObjectOutput> {
     let S3Request { input, headers, trailing_headers: trailers, mut extensions, .. } = request;
     let bucket = account.bucket(&input.bucket).await?;
     let (key, labels, conditions) =
-        (bucket.key(&input.key)?, Labels::of_request(&headers)?, Conditions::of(&headers, "")?);
+        (bucket.key(&input.key), Labels::of_request(&headers)?, Conditions::of(&headers, "")?);
 
     let body = Body { bytes: input.body, headers: &headers, trailers, backlog: extensions.remove() };
     let Received { staged, etag, checksum } = body.stage(bucket, &key, None).await?;
     let labels = labels.with_digests(&etag, checksum.as_ref());
+    let (change, attempt) = (Change::Save { staged, labels, completes: None }, Attempt::of(&headers, &etag));
     let written =
-        bucket.write(&key, Change::Save(staged), labels, &conditions, Attempt::of(&headers, &etag)).await?;
+        Written::of(bucket.once(&key, attempt, bucket.write(&key, change, &conditions, attempt)).await?)?;
 
     let checksum_type = checksum.as_ref().map(|checksum| checksum.kind().to_owned().into());
     let reply = PutObjectOutput {

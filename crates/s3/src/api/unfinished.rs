@@ -1,21 +1,21 @@
 //! Listing unfinished uploads, and their parts.
 
-use std::collections::BTreeMap;
-
+use keel_proof::PublicKey;
+use keel_proof::upload::UploadId;
 use s3s::dto::{Initiator, ListMultipartUploadsInput, ListMultipartUploadsOutput, ListPartsInput};
 use s3s::dto::{ListPartsOutput, MultipartUpload, Part};
 use s3s::{S3Request, S3Response};
 
 use super::Reply;
 use super::show::{self, Names};
-use crate::bucket::{Account, Upload};
+use crate::bucket::Account;
 use crate::checksum::with_checksum;
 
 pub async fn list_parts(account: &Account, request: S3Request<ListPartsInput>) -> Reply<ListPartsOutput> {
     let input = request.input;
     let (size, after) = (show::page_size(input.max_parts)?, input.part_number_marker.unwrap_or_default());
     let bucket = account.bucket(&input.bucket).await?;
-    let upload = bucket.upload(&input.key, &input.upload_id).await?;
+    let upload = bucket.upload(&bucket.key(&input.key), &input.upload_id).await?;
     let mut parts = bucket.parts(&upload).await?;
     parts.retain(|part| part.number > after);
     let is_truncated = parts.len() > size;
@@ -36,18 +36,17 @@ pub async fn list_parts(account: &Account, request: S3Request<ListPartsInput>) -
         max_parts: Some(size as i32),
         part_number_marker: Some(after),
         next_part_number_marker: parts.last().map(|part| part.number),
-        checksum_algorithm: upload.algorithm.map(|algorithm| algorithm.name().to_uppercase().into()),
+        checksum_algorithm: upload.plan.algorithm.map(|algorithm| algorithm.name().to_uppercase().into()),
         owner: show::owner(upload.author),
-        initiator: initiator(&upload),
+        initiator: initiator(upload.author),
         storage_class: show::standard(),
         bucket: Some(input.bucket),
         key: Some(input.key),
-        upload_id: Some(upload.id),
+        upload_id: Some(input.upload_id),
         ..Default::default()
     }))
 }
 
-/// Uploads are kept by id and shown by key, so every page reads them all.
 pub async fn list_multipart_uploads(
     account: &Account,
     request: S3Request<ListMultipartUploadsInput>,
@@ -59,44 +58,45 @@ pub async fn list_multipart_uploads(
     let delimiter = input.delimiter.as_deref().filter(|delimiter| !delimiter.is_empty());
     let after_id = input.upload_id_marker.as_deref().filter(|id| !id.is_empty());
 
-    // By name and id. A folder has no upload.
-    let mut first = BTreeMap::<(String, String), Option<Upload>>::new();
-    let keep = |upload: Upload| {
-        let Some(rest) = upload.path.strip_prefix(prefix) else { return };
-        let folder = delimiter
-            .and_then(|delimiter| Some(format!("{prefix}{}{delimiter}", rest.split_once(delimiter)?.0)));
-        let (place, upload) = match folder {
-            Some(folder) => ((folder, String::new()), None),
-            None => ((upload.path.clone(), upload.id.clone()), Some(upload)),
-        };
-        if *place.0 > *after || place.0 == after && after_id.is_some_and(|id| *place.1 > *id) {
-            first.insert(place, upload);
+    let bucket = account.bucket(&input.bucket).await?;
+    let (mut uploads, mut folders, mut is_truncated) = (Vec::new(), Vec::new(), false);
+    // The name and id that were shown last. A folder has no id.
+    let mut last = (after.to_owned(), after_id.and_then(|id| id.parse::<UploadId>().ok()));
+    let mut next = Some((after.to_owned(), last.1.unwrap_or_default()));
+    while let Some(from) = next.take().filter(|_| !is_truncated) {
+        let page = bucket.user.uploads(&bucket.key(prefix), from, bucket.recency).await?;
+        next = page.next;
+        for (path, upload) in page.uploads {
+            let folder = delimiter
+                .and_then(|it| Some(format!("{prefix}{}{it}", path[prefix.len()..].split_once(it)?.0)));
+            let place = folder.map_or((path, Some(upload.id)), |folder| (folder, None));
+            if place <= last || place.0 == last.0 && last.1.is_none() {
+                continue;
+            }
+            is_truncated = uploads.len() + folders.len() == size;
+            match place {
+                _ if is_truncated => break,
+                (ref folder, None) => folders.push(names.folder(folder)),
+                (ref path, Some(id)) => uploads.push(MultipartUpload {
+                    key: Some(names.of(path)),
+                    upload_id: Some(id.to_string()),
+                    initiated: show::time(id.begun),
+                    owner: show::owner(upload.author),
+                    initiator: initiator(upload.author),
+                    storage_class: show::standard(),
+                    ..Default::default()
+                }),
+            }
+            last = place;
         }
-        if first.len() > size + 1 {
-            first.pop_last();
-        }
-    };
-    account.bucket(&input.bucket).await?.each_upload(keep).await?;
-    let is_truncated = first.len() > size && first.pop_last().is_some();
-
-    let last = first.keys().next_back().filter(|_| is_truncated);
-    let folders =
-        first.iter().filter(|(_, upload)| upload.is_none()).map(|((path, _), _)| names.folder(path));
-    let uploads = first.values().flatten().map(|upload| MultipartUpload {
-        key: Some(names.of(&upload.path)),
-        upload_id: Some(upload.id.clone()),
-        initiated: show::time(upload.started),
-        owner: show::owner(upload.author),
-        initiator: initiator(upload),
-        storage_class: show::standard(),
-        ..Default::default()
-    });
+    }
+    let last = Some(&last).filter(|_| is_truncated && size > 0);
     Ok(S3Response::new(ListMultipartUploadsOutput {
-        uploads: Some(uploads.collect()),
-        common_prefixes: Some(folders.collect()),
+        uploads: Some(uploads),
+        common_prefixes: Some(folders),
         is_truncated: Some(last.is_some()),
         next_key_marker: last.map(|(path, _)| names.of(path)),
-        next_upload_id_marker: last.map(|(_, id)| id.clone()),
+        next_upload_id_marker: last.and_then(|(_, id)| Some(id.as_ref()?.to_string())),
         max_uploads: Some(size as i32),
         prefix: Some(names.of(prefix)),
         delimiter: names.of_some(delimiter),
@@ -108,6 +108,6 @@ pub async fn list_multipart_uploads(
     }))
 }
 
-fn initiator(upload: &Upload) -> Option<Initiator> {
-    Some(Initiator { id: Some(upload.author.to_string()), display_name: None })
+fn initiator(author: PublicKey) -> Option<Initiator> {
+    Some(Initiator { id: Some(author.to_string()), display_name: None })
 }

@@ -38,18 +38,18 @@ pub async fn list_object_versions(
         if after.is_empty() {
             fail!(InvalidArgument, "a version id marker needs a key marker");
         }
-        let (key, id) = (bucket.key(after)?, id.parse()?);
+        let (key, id) = (bucket.key(after), id.parse()?);
         let latest = bucket.user.stat(&key, Pick::Latest, bucket.recency).await?.value;
         if let Some(latest) = latest.filter(|_| after.starts_with(prefix)) {
             page.add_file(bucket, &key, latest, Some(id)).await?;
         }
     }
-    let mut listing = Listing::new(bucket, bucket.key(prefix)?, after);
+    let mut listing = Listing::new(bucket, bucket.key(prefix), after);
     (listing.delimiter, listing.deleted) = (delimiter, true);
     while !page.is_truncated {
         match listing.next().await? {
             Some(Listed::File { path, version }) => {
-                page.add_file(bucket, &bucket.key(&path)?, version, None).await?
+                page.add_file(bucket, &bucket.key(&path), version, None).await?
             }
             Some(Listed::Folder { path }) => page.add_folder(bucket, &path).await?,
             None => break,
@@ -89,26 +89,12 @@ impl Page {
         latest: Version,
         after: Option<VersionId>,
     ) -> Result<()> {
-        let timeline = bucket.timeline_until(latest.time).await?;
-        let mut stack = bucket.stack(key, latest.clone(), &timeline);
-        let (mut is_latest, mut below) = (true, None);
-        if let Some(after) = after {
-            if stack.find(after).await?.is_some() {
-                is_latest = false;
-            } else {
-                // It has been deleted since, as it is by a tool that empties a bucket page by page.
-                (stack, below) =
-                    (bucket.stack(key, latest, &timeline), Some(after).filter(|id| *id != VersionId::Null));
-            }
-        }
-        while let Some(object) = stack.next().await? {
-            if below.is_none_or(|below| object.id < below) {
-                if !self.take_room(&key.path, Some(object.id)) {
-                    break;
-                }
-                self.add(&key.path, object, is_latest);
-            }
-            is_latest = false;
+        let mut stack = bucket.stack(key, &latest, after);
+        while let Some(object) = stack.next().await?
+            && self.take_room(&key.path, Some(object.id))
+        {
+            let is_latest = object.number == latest.original_number();
+            self.add(&key.path, object, is_latest);
         }
         Ok(())
     }

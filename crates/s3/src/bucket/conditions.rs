@@ -79,13 +79,13 @@ impl Conditions {
 
     /// Whether a write may follow this version.
     pub(super) fn admit(&self, latest: Option<&Version>) -> Result<()> {
-        let Some(Version { content: Some(content), metadata, time, .. }) = latest else {
+        let Some(latest @ Version { content: Some(content), metadata, .. }) = latest else {
             if self.matching.is_some() {
                 fail!(NoSuchKey, "there is no such object");
             }
             return Ok(());
         };
-        if self.judge(&Labels(metadata.clone()).etag(*content), *time) != Verdict::Holds {
+        if self.judge(&Labels(metadata.clone()).etag(*content), latest.original_time()) != Verdict::Holds {
             fail!(PreconditionFailed, "the object is not as the condition requires");
         }
         Ok(())

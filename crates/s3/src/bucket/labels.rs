@@ -1,7 +1,8 @@
 //! What S3 knows about an object, as the metadata of a Keel version.
 //!
 //! An object's own headers are kept under their names, and the gateway's notes under `s3.`. Any writer of
-//! the project may have put anything there, so a label that makes no sense counts as absent.
+//! the project may have put anything there, so a label that makes no sense counts as absent, and no
+//! label has any bearing on another version.
 
 use http::header::CONTENT_ENCODING;
 use http::{HeaderMap, HeaderName, HeaderValue};
@@ -77,9 +78,12 @@ impl Labels {
     /// A file that was saved without S3 has no MD5. It gets the form of a multipart ETag, from Keel's own
     /// hash, so that no tool takes it for one.
     pub fn etag(&self, content: Content) -> String {
+        self.saved_etag().unwrap_or_else(|| format!("{}-1", hex::encode(&content.root.0[..16])))
+    }
+
+    pub fn saved_etag(&self) -> Option<String> {
         let is_sound = |etag: &&str| etag.bytes().all(|byte| byte.is_ascii_hexdigit() || byte == b'-');
-        let unlabelled = || format!("{}-1", hex::encode(&content.root.0[..16]));
-        self.text(ETAG).filter(is_sound).map_or_else(unlabelled, str::to_owned)
+        self.text(ETAG).filter(is_sound).map(str::to_owned)
     }
 
     pub fn checksum(&self) -> Option<Checksum> {

@@ -1,30 +1,25 @@
-//! A key's versions as S3 shows them, worked out from the file's history, newest first.
+//! A key's versions as S3 shows them. All that decides this is what the ring notes in each version.
 //!
-//! - A version made while versioning was enabled has its Keel number as its id. Any other is `null`.
-//! - Of several with one id, the newest counts. So a null version replaces the null version before it.
+//! - A version made while versioning was enabled has its Keel number as its id.
+//! - Of the others, S3 shows only the newest, with the id `null`.
 //! - A delete is a delete marker, unless the bucket had never been versioned.
-//! - Keel's latest version only moves forward, so deleting one version adds a [`Restatement`]: it hides that
-//!   id, and says again what is now on top. That is one conditional update, so it is atomic.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::VecDeque;
 use std::fmt;
 use std::str::FromStr;
 
-use borsh::{BorshDeserialize, BorshSerialize};
-use keel_client::Recency;
+use keel_client::{Error, Pick, Recency};
 use keel_proof::content::Content;
 use keel_proof::limits::PAGE_ITEMS;
-use keel_proof::{Key, Listed, PublicKey, Time, Version, VersionNumber};
+use keel_proof::{Key, Listed, PublicKey, Time, Version, VersionNumber, Versioning};
 
-use super::{Bucket, Labels, Listing, Timeline, Versioning};
+use super::{Bucket, Labels, Listing};
 use crate::failure::{Failure, Result, fail};
-
-pub(super) const RESTATES: &str = "s3.restates";
 
 /// Most readers of a history want only its top.
 const FIRST_PAGE: u32 = 16;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum VersionId {
     Null,
     Number(VersionNumber),
@@ -34,6 +29,8 @@ pub enum VersionId {
 #[derive(Clone, Debug)]
 pub struct Object {
     pub id: VersionId,
+    /// Its number in Keel.
+    pub number: VersionNumber,
     pub time: Time,
     pub author: PublicKey,
     /// `None` for a delete marker.
@@ -41,69 +38,50 @@ pub struct Object {
     pub labels: Labels,
 }
 
-#[derive(BorshSerialize, BorshDeserialize)]
-pub(super) struct Restatement {
-    /// The version that this is a label of. On a copy of the metadata, it means nothing.
-    pub number: VersionNumber,
-    pub hides: VersionId,
-    /// The id and time of what is now on top, if anything is left.
-    pub shows: Option<(VersionId, Time)>,
-}
-
-/// Walks down a file's history.
-pub struct History<'a> {
+/// Walks down what S3 shows of a file's history.
+pub struct Stack<'a> {
     bucket: Bucket<'a>,
     key: &'a Key,
+    null: Option<VersionNumber>,
     page: VecDeque<Version>,
-    /// The number of the last version that was handed out.
+    /// The next page has the versions below this number.
     reached: VersionNumber,
-    pages: u32,
-}
-
-/// Walks down what S3 shows of it.
-pub struct Stack<'a> {
-    history: History<'a>,
-    timeline: &'a Timeline,
-    /// The ids that newer versions have taken or hidden.
-    spent: BTreeSet<VersionId>,
+    page_size: u32,
 }
 
 impl Object {
-    /// `None` for a delete that S3 does not show.
-    pub fn of(version: Version, timeline: &Timeline) -> Option<Self> {
-        let (id, time) = match (Restatement::of(&version), timeline.at(version.time)) {
-            (Some(restatement), _) => restatement.shows?,
-            (None, Versioning::Never) if version.content.is_none() => return None,
-            (None, state) => (VersionId::made(version.number, state), version.time),
+    /// `None` if S3 does not show the version. `null` is the file's null version, by its latest version.
+    fn of(version: Version, null: Option<VersionNumber>) -> Option<Self> {
+        let (number, time, versioning) =
+            (version.original_number(), version.original_time(), version.stack.versioning);
+        let is_shown = match versioning {
+            Versioning::Enabled => true,
+            Versioning::Suspended => null == Some(number),
+            Versioning::Never => null == Some(number) && version.content.is_some(),
         };
-        Some(Self {
-            id,
-            time,
-            author: version.author,
-            content: version.content,
-            labels: Labels(version.metadata),
-        })
+        let Version { author, content, metadata, .. } = version;
+        let id = VersionId::of(number, versioning);
+        is_shown.then_some(Self { id, number, time, author, content, labels: Labels(metadata) })
     }
 
-    /// When S3 says that a version was written.
-    pub fn time_of(version: &Version) -> Time {
-        Restatement::of(version)
-            .and_then(|restatement| restatement.shows)
-            .map_or(version.time, |(_, time)| time)
-    }
-}
-
-impl Restatement {
-    pub fn of(version: &Version) -> Option<Self> {
-        borsh::from_slice(version.metadata.get(RESTATES)?)
-            .ok()
-            .filter(|this: &Self| this.number == version.number)
+    /// The current version, if S3 shows any.
+    pub fn current(latest: Version) -> Option<Self> {
+        let number = latest.original_number();
+        Self::of(latest, Some(number))
     }
 }
 
 impl VersionId {
-    pub fn made(number: VersionNumber, state: Versioning) -> Self {
-        if state == Versioning::Enabled { Self::Number(number) } else { Self::Null }
+    pub fn of(number: VersionNumber, versioning: Versioning) -> Self {
+        if versioning == Versioning::Enabled { Self::Number(number) } else { Self::Null }
+    }
+
+    /// Where in the file's history the version is, or was.
+    fn number(self, latest: &Version) -> Option<VersionNumber> {
+        match self {
+            Self::Null => latest.null_version(),
+            Self::Number(number) => Some(number),
+        }
     }
 }
 
@@ -128,68 +106,70 @@ impl FromStr for VersionId {
     }
 }
 
-impl History<'_> {
-    pub async fn next(&mut self) -> Result<Option<Version>> {
-        if self.page.is_empty() && self.reached > VersionNumber(1) {
-            let limit = if self.pages == 0 { FIRST_PAGE } else { PAGE_ITEMS };
-            let page = self.bucket.user.history(self.key, Some(self.reached), limit, Recency::NEVER_BACKWARD);
-            (self.page, self.pages) = (page.await?.value.into(), self.pages + 1);
-        }
-        let version = self.page.pop_front();
-        self.reached = version.as_ref().map_or(VersionNumber(0), |version| version.number);
-        Ok(version)
-    }
-}
-
 impl Stack<'_> {
     pub async fn next(&mut self) -> Result<Option<Object>> {
-        while let Some(version) = self.history.next().await? {
-            if self.timeline.at(version.time) == Versioning::Never {
-                // All below it are null too.
-                (self.history.page, self.history.reached) = Default::default();
+        while let Some(version) = self.next_version().await? {
+            if version.stack.versioning == Versioning::Never {
+                // The versions below it were all replaced as null versions.
+                (self.page, self.reached) = Default::default();
             }
-            let restatement = Restatement::of(&version);
-            self.spent.extend(restatement.as_ref().map(|restatement| restatement.hides));
-            let Some(object) = Object::of(version, self.timeline) else { continue };
-            if !self.spent.contains(&object.id) {
-                if restatement.is_some() || object.id == VersionId::Null {
-                    self.spent.insert(object.id);
-                }
+            if let Some(object) = Object::of(version, self.null) {
                 return Ok(Some(object));
             }
         }
         Ok(None)
     }
 
-    pub async fn find(&mut self, id: VersionId) -> Result<Option<Object>> {
-        while let Some(object) = self.next().await? {
-            if object.id == id {
-                return Ok(Some(object));
-            }
-            if matches!(id, VersionId::Number(number) if self.history.reached <= number) {
-                break;
-            }
+    async fn next_version(&mut self) -> Result<Option<Version>> {
+        if self.page.is_empty() && self.reached > VersionNumber(1) {
+            let page = self.bucket.user.history(
+                self.key,
+                Some(self.reached),
+                self.page_size,
+                Recency::NEVER_BACKWARD,
+            );
+            (self.page, self.page_size) = (page.await?.value.into(), PAGE_ITEMS);
+            self.reached = self.page.back().map_or(VersionNumber(0), |oldest| oldest.number);
         }
-        Ok(None)
+        Ok(self.page.pop_front())
     }
 }
 
 impl<'a> Bucket<'a> {
-    pub(super) fn history(&self, key: &'a Key, latest: Version) -> History<'a> {
-        History { bucket: *self, key, reached: latest.number, page: [latest].into(), pages: 0 }
+    /// The versions below `after`, which need not be there any more, or else all.
+    pub fn stack(&self, key: &'a Key, latest: &Version, after: Option<VersionId>) -> Stack<'a> {
+        let after = after.and_then(|after| after.number(latest)).unwrap_or(VersionNumber(u64::MAX));
+        // The version that a restoration stands for is in the history.
+        let top = (latest.number < after && !latest.is_restoration()).then(|| latest.clone());
+        let (null, reached) = (latest.null_version(), after.min(latest.number));
+        Stack { bucket: *self, key, null, page: top.into_iter().collect(), reached, page_size: FIRST_PAGE }
     }
 
-    pub fn stack(&self, key: &'a Key, latest: Version, timeline: &'a Timeline) -> Stack<'a> {
-        Stack { history: self.history(key, latest), timeline, spent: BTreeSet::new() }
+    pub async fn find(&self, key: &Key, latest: &Version, id: VersionId) -> Result<Option<Object>> {
+        let version = match id.number(latest) {
+            Some(number) if number == latest.original_number() => Some(latest.clone()),
+            Some(number) if number < latest.number => self.kept(key, number).await?,
+            _ => None,
+        };
+        Ok(version
+            .and_then(|version| Object::of(version, latest.null_version()))
+            .filter(|object| object.id == id))
+    }
+
+    /// A version that this request knows was made, unless it has gone since.
+    pub(super) async fn kept(&self, key: &Key, number: VersionNumber) -> Result<Option<Version>> {
+        match self.user.stat(key, Pick::Version(number), Recency::NEVER_BACKWARD).await {
+            Err(Error::Gone(_)) => Ok(None),
+            version => Ok(version?.value),
+        }
     }
 
     /// Whether S3 shows any version or delete marker under a prefix.
     pub async fn shows_versions(&self, prefix: &str) -> Result<bool> {
-        let mut files = Listing::new(*self, self.key(prefix)?, "");
+        let mut files = Listing::new(*self, self.key(prefix), "");
         (files.deleted, files.wanted) = (true, 1);
         while let Some(Listed::File { version, .. }) = files.next().await? {
-            let timeline = self.timeline_until(version.time).await?;
-            if Object::of(version, &timeline).is_some() {
+            if Object::current(version).is_some() {
                 return Ok(true);
             }
             files.wanted = u32::MAX;

@@ -1,32 +1,32 @@
-//! Unfinished multipart uploads. Each is a hidden file, and so is each of its parts.
+//! Unfinished multipart uploads. The ring keeps each with its parts, beside the file that it will become.
 //!
 //! So a part that was answered with 200 is as safe as any save, and an upload outlives its gateway. The
 //! object that completes it lists the parts' chunks, and no byte is sent twice.
 
-use bytes::Bytes;
-use futures_util::{StreamExt, TryStreamExt, stream};
-use keel_client::{Pick, Recency, Staged};
+use keel_client::{Recency, Staged};
+use keel_proof::call::{Action, Effect};
 use keel_proof::content::Content;
-use keel_proof::{Condition, Key, Listed, PublicKey, Time, Version};
+use keel_proof::limits::PAGE_ITEMS;
+use keel_proof::upload::UploadId;
+use keel_proof::{Key, PublicKey, Refusal, Time, Version};
 
-use super::commit::done_or_absent;
-use super::{Bucket, Labels, Listing};
+use super::attempt::cancelled;
+use super::{Attempt, Bucket, Labels};
 use crate::checksum::Algorithm;
-use crate::failure::{Result, fail};
+use crate::failure::{Failure, Result};
 
-/// The key that it will be written to, in the upload's own file.
-const PATH: &str = "s3.key";
 const ALGORITHM: &str = "s3.algorithm";
 const FULL_OBJECT: &str = "s3.full-object";
 
-const ID_LENGTH: usize = 32;
-const DELETES_AT_ONCE: usize = 256;
-
 pub struct Upload {
-    pub id: String,
-    pub path: String,
-    pub started: Time,
+    pub key: Key,
+    pub id: UploadId,
     pub author: PublicKey,
+    pub plan: Plan,
+}
+
+/// What the request that begins an upload says about the object.
+pub struct Plan {
     pub description: Labels,
     pub algorithm: Option<Algorithm>,
     /// Whether the checksum is of the object's bytes, and not of its parts' checksums.
@@ -40,131 +40,91 @@ pub struct Part {
     pub labels: Labels,
 }
 
-impl Upload {
-    /// Ids sort by time, as S3's listing of them does.
-    pub fn new_id() -> String {
-        format!("{:016x}{}", keel_net::now().0, hex::encode(&keel_net::entropy().0[..8]))
-    }
-
-    fn of(id: &str, version: Version) -> Option<Self> {
-        let labels = version.content.map(|_| Labels(version.metadata))?;
-        Some(Self {
-            id: id.to_owned(),
-            path: labels.text(PATH)?.to_owned(),
-            started: version.time,
-            author: version.author,
+impl Plan {
+    fn of(labels: &Labels) -> Self {
+        Self {
             description: labels.description(),
             algorithm: labels.text(ALGORITHM).and_then(Algorithm::named),
             full_object: labels.text(FULL_OBJECT).is_some(),
-        })
+        }
+    }
+
+    fn labels(self) -> Labels {
+        let mut labels = self.description;
+        if let Some(algorithm) = self.algorithm {
+            labels.set(ALGORITHM, algorithm.name());
+        }
+        if self.full_object {
+            labels.set(FULL_OBJECT, "");
+        }
+        labels
     }
 }
 
-impl<'a> Bucket<'a> {
-    pub async fn begin_upload(&self, upload: &Upload) -> Result<()> {
-        let mut labels = upload.description.clone();
-        labels.set(PATH, &upload.path);
-        if let Some(algorithm) = upload.algorithm {
-            labels.set(ALGORITHM, algorithm.name());
-        }
-        if upload.full_object {
-            labels.set(FULL_OBJECT, "");
-        }
-        let key = self.upload_key(&upload.id);
-        let update = self.user.prepare_save(&key, Bytes::new(), Condition::Always, labels.0).await?;
-        Ok(self.user.submit(&update).await?.saved().map(drop)?)
+impl Part {
+    fn of(Version { number, content, time, metadata, .. }: Version) -> Option<Self> {
+        Some(Self { number: number.0 as i32, content: content?, time, labels: Labels(metadata) })
     }
+}
 
-    /// `None` if it has ended, or is for another key.
-    pub async fn find_upload(&self, path: &str, id: &str, recency: Recency) -> Result<Option<Upload>> {
-        if id.len() != ID_LENGTH {
-            return Ok(None);
-        }
-        let version = self.user.stat(&self.upload_key(id), Pick::Latest, recency).await?.value;
-        Ok(version.and_then(|version| Upload::of(id, version)).filter(|upload| upload.path == path))
-    }
+fn no_upload() -> Failure {
+    keel_client::Error::Refused(Refusal::NoUpload).into()
+}
 
-    pub async fn upload(&self, path: &str, id: &str) -> Result<Upload> {
-        match self.find_upload(path, id, Recency::Fresh).await? {
-            Some(upload) => Ok(upload),
-            None => fail!(NoSuchUpload, "there is no such upload; it may have been completed or aborted"),
+fn parse(id: &str) -> Result<UploadId> {
+    id.parse().map_err(|_| no_upload())
+}
+
+impl Bucket<'_> {
+    pub async fn begin_upload(&self, key: &Key, plan: Plan, attempt: Attempt) -> Result<UploadId> {
+        let action = Action::BeginUpload { metadata: plan.labels().0 };
+        match self.call(key, attempt, action, None).await?.effect {
+            Effect::UploadBegun(id) => Ok(id),
+            _ => Err(cancelled()),
         }
     }
 
-    /// Hands over every upload, in no useful order.
-    pub async fn each_upload(&self, mut take: impl FnMut(Upload)) -> Result<()> {
-        let prefix = self.upload_key("");
-        let mut listing = Listing::new(*self, prefix.clone(), "");
-        while let Some(Listed::File { path, version }) = listing.next().await? {
-            Upload::of(&path[prefix.path.len()..], version).into_iter().for_each(&mut take);
+    /// It may have ended since, which the ring finds when a part is saved.
+    pub async fn upload(&self, key: &Key, id: &str) -> Result<Upload> {
+        let id = parse(id)?;
+        let page = match self.user.parts(key, id, u16::MAX, 1, Recency::NEVER_BACKWARD).await {
+            Ok(Some(page)) => page,
+            _ => self.user.parts(key, id, u16::MAX, 1, Recency::Fresh).await?.ok_or_else(no_upload)?,
+        };
+        let plan = Plan::of(&Labels(page.upload.metadata));
+        Ok(Upload { key: key.clone(), id, author: page.upload.author, plan })
+    }
+
+    /// In rising order of number.
+    pub async fn parts(&self, Upload { key, id, .. }: &Upload) -> Result<Vec<Part>> {
+        let (mut parts, mut next, mut recency) = (Vec::new(), Some(1), Recency::Fresh);
+        while let Some(from) = next {
+            let page = self.user.parts(key, *id, from, PAGE_ITEMS, recency).await?.ok_or_else(no_upload)?;
+            parts.extend(page.parts.into_iter().filter_map(Part::of));
+            (next, recency) = (page.next, Recency::NEVER_BACKWARD);
         }
-        Ok(())
+        Ok(parts)
     }
 
     pub async fn save_part(
         &self,
         upload: &Upload,
-        number: i32,
+        number: u16,
         staged: Staged,
-        labels: Labels,
+        Labels(metadata): Labels,
+        attempt: Attempt,
     ) -> Result<Time> {
-        let key = self.part_key(upload, number);
-        let update = self.user.prepare_staged(&key, staged, Condition::Always, labels.0)?;
-        let outcome = self.user.submit(&update).await?;
-        outcome.saved()?;
-        // An abort that came first has not seen this part, which would be kept for ever.
-        if self.find_upload(&upload.path, &upload.id, Recency::NEVER_BACKWARD).await?.is_none() {
-            self.discard(key).await?;
-            fail!(NoSuchUpload, "the upload ended while this part was being sent");
+        let action = Action::SavePart { upload: upload.id, number, content: staged.content, metadata };
+        match self.call(&upload.key, attempt, action, Some(staged)).await?.effect {
+            Effect::PartSaved(time) => Ok(time),
+            _ => Err(cancelled()),
         }
-        Ok(outcome.certificate.head.time)
     }
 
-    /// In rising order of number, and at least as new as the read that found the upload.
-    pub async fn parts(&self, upload: &Upload) -> Result<Vec<Part>> {
-        let (prefix, mut parts) = (self.parts_key(upload), Vec::new());
-        let mut listing =
-            Listing::new(Self { recency: Recency::NEVER_BACKWARD, ..*self }, prefix.clone(), "");
-        while let Some(Listed::File { path, version }) = listing.next().await? {
-            if let (Ok(number), Some(content)) = (path[prefix.path.len()..].parse::<u16>(), version.content) {
-                parts.push(Part {
-                    number: number.into(),
-                    content,
-                    time: version.time,
-                    labels: Labels(version.metadata),
-                });
-            }
+    pub async fn abort_upload(&self, key: &Key, id: &str, attempt: Attempt) -> Result<()> {
+        match self.call(key, attempt, Action::AbortUpload(parse(id)?), None).await?.effect {
+            Effect::UploadAborted => Ok(()),
+            _ => Err(cancelled()),
         }
-        Ok(parts)
-    }
-
-    /// The parts go first, so that an end which is cut short leaves an upload that can be seen and aborted.
-    /// Then it looks again, for parts that were saved meanwhile.
-    pub async fn end_upload(&self, upload: &Upload) -> Result<()> {
-        self.discard_parts(upload).await?;
-        self.discard(self.upload_key(&upload.id)).await?;
-        self.discard_parts(upload).await
-    }
-
-    async fn discard_parts(&self, upload: &Upload) -> Result<()> {
-        let discards = stream::iter(self.parts(upload).await?)
-            .map(|part| self.discard(self.part_key(upload, part.number)));
-        discards.buffer_unordered(DELETES_AT_ONCE).try_collect().await
-    }
-
-    async fn discard(&self, key: Key) -> Result<()> {
-        done_or_absent(&self.user.delete(&key, Condition::Always).await?)
-    }
-
-    fn upload_key(&self, id: &str) -> Key {
-        self.hidden(&format!("uploads/{id}"))
-    }
-
-    pub fn parts_key(&self, upload: &Upload) -> Key {
-        self.hidden(&format!("parts/{}/", upload.id))
-    }
-
-    pub fn part_key(&self, upload: &Upload, number: i32) -> Key {
-        self.hidden(&format!("parts/{}/{number:05}", upload.id))
     }
 }

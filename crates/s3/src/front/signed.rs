@@ -16,6 +16,9 @@ const OLD_SIGNATURE: &str =
 /// The signature covers this header's value whether or not it is listed, or else it only adds a check.
 const PAYLOAD_HASH: &str = "x-amz-content-sha256";
 
+/// S3's limit on how long a presigned URL is valid: seven days.
+const LONGEST_VALIDITY_SECONDS: u32 = 7 * 24 * 3600;
+
 pub(super) fn check(method: &Method, uri: &Uri, headers: &HeaderMap) -> S3Result<()> {
     let is_form = |kind: &[u8]| kind.trim_ascii().to_ascii_lowercase().starts_with(b"multipart/form-data");
     if method == Method::POST && headers.get_all(CONTENT_TYPE).iter().any(|kind| is_form(kind.as_bytes())) {
@@ -39,6 +42,14 @@ fn signed_headers(uri: &Uri, headers: &HeaderMap) -> S3Result<Vec<String>> {
     for (name, value) in form_urlencoded::parse(uri.query().unwrap_or_default().as_bytes()) {
         match &*name {
             "Signature" => fail!(InvalidRequest, "{OLD_SIGNATURE}"),
+            "X-Amz-Expires"
+                if !value.parse().is_ok_and(|seconds: u32| seconds <= LONGEST_VALIDITY_SECONDS) =>
+            {
+                fail!(
+                    AuthorizationQueryParametersError,
+                    "a presigned URL may be valid for at most seven days"
+                )
+            }
             "X-Amz-SignedHeaders" => lists.push(value.into_owned()),
             _ => {}
         }

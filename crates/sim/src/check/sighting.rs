@@ -53,7 +53,7 @@ fn of_call<'a>(history: &'a History, call: &'a Call) -> Option<Vec<Sighting<'a>>
             Outcome::Conflict { latest, .. } | Outcome::Absent(latest) => {
                 vec![sighting(key, latest, None, true)]
             }
-            Outcome::Refused(_) => return None,
+            Outcome::Refused(_) | Outcome::Applied(_) | Outcome::Repeated(_) => return None,
         },
         (Ask::Read { key, version: asked, .. }, Told::Found(found, _)) => match &found.value {
             Found::Version(Some(version)) => vec![of(key, version, asked.is_none())],

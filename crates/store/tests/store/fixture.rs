@@ -149,6 +149,7 @@ pub fn saved(state: &State, files: impl IntoIterator<Item = u64>) -> State {
             time: Time(0),
             content: Some(Content::of_chunk(&unique.0[1..])),
             metadata: Metadata::new(),
+            stack: Default::default(),
         };
         changes.add_version(&key(file), previous.as_ref(), &version).unwrap();
     }

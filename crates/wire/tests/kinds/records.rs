@@ -1,14 +1,19 @@
 //! What is signed or stored, as well as sent.
 
+use keel_proof::call::{Action, Call, Effect};
 use keel_proof::catalog::{Announcement, Invitation, Project, Record, User};
 use keel_proof::removal::*;
+use keel_proof::upload::{Upload, UploadId};
 use keel_proof::*;
 
 use crate::Pins;
 use crate::samples::*;
 
+const UPLOAD: UploadId = UploadId { begun: TIME, request: 1 };
+
 pub fn pin(pins: &mut Pins) {
     requests(pins);
+    calls(pins);
     state(pins);
     administration(pins);
     agreement(pins);
@@ -27,7 +32,7 @@ fn requests(pins: &mut Pins) {
         Op::FollowCatalog(successions()),
         Op::Announce { ring: RING, successions: successions() },
         Op::Enrol(USER),
-        Op::Mark { condition, metadata: metadata(), again: true },
+        Op::Call(Box::new(Call { token: Some(HASH), action: Action::Cancel })),
         Op::Configure(vec![Setting::Quota(Some(1))]),
         Op::Erase(NUMBER),
         Op::Freeze(History::Erase),
@@ -42,7 +47,12 @@ fn requests(pins: &mut Pins) {
     ]);
     pins.variants([History::MustBeEmpty, History::Erase]);
     pins.variants([Progress::FrozenBelow("path".into()), Progress::Committed]);
-    pins.variants([Setting::KeepSeconds(Some(1)), Setting::KeepVersions(Some(1)), Setting::Quota(Some(1))]);
+    pins.variants([
+        Setting::KeepSeconds(Some(1)),
+        Setting::KeepVersions(Some(1)),
+        Setting::Quota(Some(1)),
+        Setting::Versioning(Versioning::Enabled),
+    ]);
     pins.variants([Condition::Always, Condition::Absent, condition]);
     pins.variants([
         Query::Latest(key()),
@@ -59,12 +69,42 @@ fn requests(pins: &mut Pins) {
         Query::Right(PROJECT, USER),
         Query::Ledger(key()),
         Query::Takeovers(key()),
+        Query::Parts { key: key(), upload: UPLOAD, from: 2, limit: 3 },
+        Query::Uploads { prefix: key(), from: ("from".into(), UPLOAD) },
     ]);
 }
 
 fn freeze_proof() -> Box<FreezeProof> {
     let evidence = (answer().certificate, answer().proof);
     Box::new(FreezeProof { project: PROJECT, ledger: evidence.clone(), right: evidence })
+}
+
+fn calls(pins: &mut Pins) {
+    let (condition, content) = (Condition::Absent, CONTENT);
+    pins.variants([
+        Action::Save { condition, content, metadata: metadata(), completes: Some(UPLOAD) },
+        Action::Delete { condition },
+        Action::Erase(NUMBER),
+        Action::RollBack { latest: NUMBER, to: VersionNumber(1) },
+        Action::BeginUpload { metadata: metadata() },
+        Action::SavePart { upload: UPLOAD, number: 2, content, metadata: metadata() },
+        Action::AbortUpload(UPLOAD),
+        Action::Configure(Setting::Versioning(Versioning::Enabled)),
+        Action::Recall,
+        Action::Cancel,
+    ]);
+    pins.variants([
+        Effect::Version { number: NUMBER, versioning: Versioning::Enabled, time: TIME },
+        Effect::Erased { was_delete: true },
+        Effect::UploadBegun(UPLOAD),
+        Effect::PartSaved(TIME),
+        Effect::UploadAborted,
+        Effect::Configured,
+        Effect::Nothing,
+        Effect::Cancelled,
+    ]);
+    pins.variants([Versioning::Never, Versioning::Enabled, Versioning::Suspended]);
+    pins.structure(Upload { id: UPLOAD, author: USER, metadata: metadata(), bytes: 2 });
 }
 
 fn state(pins: &mut Pins) {
@@ -76,6 +116,12 @@ fn state(pins: &mut Pins) {
         time: TIME,
         content,
         metadata: metadata(),
+        stack: StackInfo {
+            versioning: Versioning::Enabled,
+            earlier_null: Some(VersionNumber(1)),
+            undone: 2,
+            restores: Some(Restored { number: VersionNumber(3), time: TIME }),
+        },
     });
     pins.structure(Ledger {
         settings: SETTINGS,
@@ -95,10 +141,13 @@ fn state(pins: &mut Pins) {
         Outcome::Conflict { latest: NUMBER, live: true },
         Outcome::Absent(NUMBER),
         Outcome::Refused(Refusal::Quota),
+        Outcome::Applied(Effect::Nothing),
+        Outcome::Repeated(Effect::Nothing),
     ]);
     use Refusal::*;
     pins.variants([
         NoProject, Denied, Quota, Outdated, Invalid, Latest, NotEmpty, HasHistory, Frozen, Cancelled,
+        NoUpload,
     ]);
 }
 

@@ -35,8 +35,13 @@ pub const REQUEST: RequestKey = RequestKey { expires: TIME, id: RequestId(HASH) 
 pub const ASKER: Asker = Asker { tag: TAG, ring: RING, epoch: EPOCH };
 pub const SPAN: Span = Span { start: 1, end: 2 };
 pub const MEMBER: Member = Member { server: SERVER, site: SITE, identity: USER, voting: PublicKey([1; 32]) };
-pub const SETTINGS: Settings =
-    Settings { keep_seconds: Some(1), keep_versions: Some(2), quota: Some(3), reserved: 4 };
+pub const SETTINGS: Settings = Settings {
+    keep_seconds: Some(1),
+    keep_versions: Some(2),
+    quota: Some(3),
+    reserved: 4,
+    versioning: Versioning::Enabled,
+};
 
 pub fn blob() -> Blob {
     vec![1, 2, 3].into()

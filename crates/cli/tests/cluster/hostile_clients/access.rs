@@ -29,6 +29,8 @@ async fn learns_nothing(attacker: &Attacker, user: &SecretKey, floor: Height) {
         },
         Query::Right(attacker.project, attacker.owner.key()),
         Query::Takeovers(key.clone()),
+        Query::Parts { key: key.clone(), upload: Default::default(), from: 1, limit: 9 },
+        Query::Uploads { prefix: attacker.key(""), from: Default::default() },
         Query::Ledger(key),
     ];
     for server in attacker.directory.servers.values() {

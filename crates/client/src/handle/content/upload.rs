@@ -58,11 +58,17 @@ impl User {
     pub fn prepare_staged(
         &self,
         key: &Key,
-        Staged { content, bytes, receipts }: Staged,
+        staged: Staged,
         condition: Condition,
         metadata: Metadata,
     ) -> Result<Prepared, Error> {
-        let prepared = self.sign(key.clone(), Op::Save { condition, content, metadata }, bytes)?;
+        self.sign_staged(key.clone(), Op::Save { condition, content: staged.content, metadata }, staged)
+    }
+
+    /// `op` names the staged content.
+    pub(in crate::handle) fn sign_staged(&self, key: Key, op: Op, staged: Staged) -> Result<Prepared, Error> {
+        let Staged { bytes, receipts, .. } = staged;
+        let prepared = self.sign(key, op, bytes)?;
         prepared.set_receipts(receipts);
         Ok(prepared)
     }

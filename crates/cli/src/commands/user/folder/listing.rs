@@ -9,7 +9,7 @@ use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 use keel_client::{Draft, Error};
-use keel_proof::limits::{HIDDEN, PATH_BYTES};
+use keel_proof::limits::PATH_BYTES;
 use rustix::fs::{Access, AtFlags, Dir};
 
 use super::{Entry, Excludes, Kind, LocalEntry, LocalPath};
@@ -118,7 +118,6 @@ impl Walk<'_> {
         let name = if kind == Kind::Folder { format!("{name}/") } else { name.to_owned() };
         let in_keel = self.in_keel.join(&name).path;
         ensure!(in_keel.len() <= PATH_BYTES, "its path in Keel would have over {PATH_BYTES} bytes");
-        ensure!(!in_keel.starts_with(HIDDEN), "its name starts with a character that Keel reserves");
         if kind == Kind::File {
             rustix::fs::accessat(folder, part, Access::READ_OK, AtFlags::empty()).map_err(io::Error::from)?;
         }

@@ -1,0 +1,95 @@
+//! What an S3 gateway asks of a ring: calls, a project's versioning, and unfinished uploads.
+
+use keel_proof::call::{Action, Call, Effect};
+use keel_proof::upload::{PartsPage, UploadId, UploadsPage};
+use keel_proof::{Found, Hash, Invalid, Key, Op, Outcome, ProjectId, Query, Setting, Versioning};
+
+use super::User;
+use crate::{Certified, Error, Recency, Staged};
+
+/// What a call did.
+#[derive(Clone, Copy, Debug)]
+pub struct Applied {
+    pub effect: Effect,
+    /// Whether an earlier attempt did it.
+    pub is_repeat: bool,
+}
+
+impl User {
+    /// Signs and submits one attempt of a call. `staged` is the content that its action names, if any.
+    /// A conflict and a refusal are errors. After any error, another attempt with the same token is safe.
+    pub async fn call(
+        &self,
+        key: &Key,
+        call: Call,
+        staged: Option<Staged>,
+    ) -> Result<Certified<Applied>, Error> {
+        let (key, op) = (key.clone(), Op::Call(Box::new(call)));
+        let prepared = match staged {
+            Some(staged) => self.sign_staged(key, op, staged)?,
+            None => self.prepare(key, op)?,
+        };
+        let outcome = self.submit(&prepared).await?;
+        let applied = match outcome.value {
+            Outcome::Applied(effect) => Applied { effect, is_repeat: false },
+            Outcome::Repeated(effect) => Applied { effect, is_repeat: true },
+            _ => {
+                return Err(outcome
+                    .saved()
+                    .err()
+                    .unwrap_or(Error::Invalid(Invalid::Malformed("a call ended in no effect"))));
+            }
+        };
+        Ok(outcome.split().1.with(applied))
+    }
+
+    /// `Enabled` only if every ring of the project says so. They differ while a change is under way.
+    pub async fn versioning(&self, project: ProjectId, recency: Recency) -> Result<Versioning, Error> {
+        let states =
+            self.ledgers(project, recency).await?.into_iter().map(|ledger| ledger.settings.versioning);
+        Ok(states.reduce(|a, b| if a == b { a } else { Versioning::Suspended }).unwrap_or_default())
+    }
+
+    /// As [`Self::configure`], for one attempt of a call.
+    pub async fn configure_once(
+        &self,
+        project: ProjectId,
+        change: Setting,
+        token: Option<Hash>,
+    ) -> Result<(), Error> {
+        let call = Call { token, action: Action::Configure(change) };
+        if self.call(&Key::new(project, ""), call, None).await?.next_part(project).is_some() {
+            self.copy_settings(project).await.map_err(Error::unfinished)?;
+        }
+        Ok(())
+    }
+
+    /// `None` if the file has no such upload.
+    pub async fn parts(
+        &self,
+        key: &Key,
+        upload: UploadId,
+        from: u16,
+        limit: u32,
+        recency: Recency,
+    ) -> Result<Option<PartsPage>, Error> {
+        let query = Query::Parts { key: key.clone(), upload, from, limit };
+        let (reading, _) = self.ask(key, query, None, recency).await?;
+        let Found::Parts(page) = reading.found else { unreachable!("parts were looked up") };
+        Ok(page)
+    }
+
+    /// One page of the unfinished uploads of the files whose path starts with `prefix.path`.
+    pub async fn uploads(
+        &self,
+        prefix: &Key,
+        from: (String, UploadId),
+        recency: Recency,
+    ) -> Result<UploadsPage, Error> {
+        let query = Query::Uploads { prefix: prefix.clone(), from };
+        let key = query.key().unwrap_or_else(|| prefix.clone());
+        let (reading, _) = self.ask(&key, query, None, recency).await?;
+        let Found::Uploads(page) = reading.found else { unreachable!("uploads were looked up") };
+        Ok(page)
+    }
+}

@@ -1,0 +1,79 @@
+//! Calls. The attempts that share a token have one effect between them, whoever sends them and in any order.
+//!
+//! A conflict or a refusal is no effect, so a later attempt is judged afresh.
+
+use keel_proof::call::{Action, Call, Effect};
+use keel_proof::{Hash, Outcome, Refusal, Request, RequestId, Right, Versioning};
+
+use crate::execution::{Execution, Step};
+use crate::files::Write;
+
+impl Execution {
+    pub(crate) fn call(&mut self, id: RequestId, request: &Request, call: &Call) -> Step<Outcome> {
+        self.authorize(request, Right::Write)?;
+        // With the author and the file in it, nobody can spend another's token.
+        let name = call.token.map(|token| Hash::of("keel/call/1", &(request.author, &request.key, token)));
+        if let Some(name) = &name
+            && let Some(effect) = self.state.effect(name, self.time)?
+        {
+            return Ok(Outcome::Repeated(effect));
+        }
+        let outcome = self.act(id, request, &call.action)?;
+        if let (Some(name), Outcome::Applied(effect)) = (&name, outcome) {
+            self.state.set_effect(name, self.time, effect)?;
+        }
+        Ok(outcome)
+    }
+
+    fn act(&mut self, id: RequestId, request: &Request, action: &Action) -> Step<Outcome> {
+        let effect = match action {
+            Action::Save { condition, content, metadata, completes } => {
+                let write = Write { completes: *completes, ..Write::save(*condition, *content, metadata) };
+                return self.write_for_call(id, request, write);
+            }
+            Action::Delete { condition } => {
+                let even_if_absent =
+                    self.ledger(request.key.project)?.settings.versioning != Versioning::Never;
+                return self.write_for_call(
+                    id,
+                    request,
+                    Write { even_if_absent, ..Write::delete(*condition) },
+                );
+            }
+            Action::Erase(number) => match self.erase(request, *number)? {
+                Some(erased) => Effect::Erased { was_delete: erased.content.is_none() },
+                None => Effect::Nothing,
+            },
+            Action::RollBack { latest, to } => return self.roll_back(id, request, *latest, *to),
+            Action::BeginUpload { metadata } => {
+                Effect::UploadBegun(self.begin_upload(id, request, metadata)?)
+            }
+            Action::SavePart { upload, number, content, metadata } => {
+                self.save_part(id, request, *upload, *number, *content, metadata)?;
+                Effect::PartSaved(self.time)
+            }
+            Action::AbortUpload(upload) => {
+                self.abort_upload(&request.key, *upload)?;
+                Effect::UploadAborted
+            }
+            Action::Configure(setting) => {
+                self.configure(request, &[*setting])?;
+                Effect::Configured
+            }
+            Action::Recall => return Err(Refusal::Outdated.into()),
+            Action::Cancel => Effect::Cancelled,
+        };
+        Ok(Outcome::Applied(effect))
+    }
+
+    fn write_for_call(&mut self, id: RequestId, request: &Request, write: Write) -> Step<Outcome> {
+        let versioning = self.ledger(request.key.project)?.settings.versioning;
+        Ok(match self.write(id, request, write)? {
+            Outcome::Saved(number) => {
+                Outcome::Applied(Effect::Version { number, versioning, time: self.time })
+            }
+            Outcome::Absent(_) => Outcome::Applied(Effect::Nothing),
+            outcome => outcome,
+        })
+    }
+}

@@ -1,0 +1,49 @@
+//! Removing a file's current version, so that an old one is current again. Only an owner may.
+//!
+//! A file's latest number never falls, or reads would go backward. So a rollback makes a *restoration*: an entry
+//! with the next number that stands for an old version. The old version stays in the history, where the
+//! collector expects it. A restoration takes no room, counts towards no limit, and is dropped when it is replaced.
+
+use keel_proof::call::Effect;
+use keel_proof::{Outcome, Refusal, Request, RequestId, Right, Version, VersionNumber};
+
+use crate::execution::{Execution, Step, require};
+use crate::files::conflict_with;
+
+impl Execution {
+    pub(crate) fn roll_back(
+        &mut self,
+        id: RequestId,
+        request: &Request,
+        expected: VersionNumber,
+        to: VersionNumber,
+    ) -> Step<Outcome> {
+        self.authorize(request, Right::Own)?;
+        let key = &request.key;
+        let (latest, old) = (self.state.latest(key)?, self.state.old_version(key, to)?);
+        let is_there = old.is_some() || to == VersionNumber(0);
+        let Some(latest) = latest.as_ref().filter(|latest| latest.number == expected && is_there) else {
+            return Ok(conflict_with(latest.as_ref()));
+        };
+        require(to < latest.original_number(), Refusal::Invalid)?;
+        let restoration = Version {
+            number: latest.number.next(),
+            author: request.author,
+            request: id,
+            time: self.time,
+            stack: latest.stack_of_restoration(old.as_ref()),
+            content: old.as_ref().and_then(|old| old.content),
+            metadata: old.map(|old| old.metadata).unwrap_or_default(),
+        };
+        let mut ledger = self.ledger(key.project)?;
+        ledger.replace_latest(Some(latest), &restoration);
+        self.ledgers.insert(key.project, ledger);
+        self.state.add_version(key, None, &restoration)?;
+        if latest.is_restoration() {
+            self.drop_old_version(key, latest.original_number())?;
+        } else {
+            self.release(latest.size());
+        }
+        Ok(Outcome::Applied(Effect::Erased { was_delete: latest.content.is_none() }))
+    }
+}

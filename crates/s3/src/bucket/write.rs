@@ -1,0 +1,102 @@
+//! Saving or deleting an object, if its conditions hold.
+//!
+//! The ring decides every condition. An ETag is resolved to the latest version, and the update is conditioned on
+//! that version's number. Nothing is answered without a certified outcome.
+
+use keel_client::{Applied, Error, Pick, Recency, Staged};
+use keel_proof::call::{Action, Effect};
+use keel_proof::upload::UploadId;
+use keel_proof::{Condition, Key, Time, VersionNumber, Versioning};
+use s3s::s3_error;
+
+use super::attempt::cancelled;
+use super::{Attempt, Bucket, Conditions, Labels, VersionId};
+use crate::failure::{Failure, Result, fail};
+
+/// How often other writers may slip in between a read and the update that rests on it.
+pub(super) const ROUNDS: usize = 16;
+
+#[derive(Clone)]
+pub enum Change {
+    Save { staged: Staged, labels: Labels, completes: Option<UploadId> },
+    Delete,
+}
+
+/// The version that a save or a delete made.
+pub struct Written {
+    /// `None` in a bucket that has never been versioned.
+    pub id: Option<VersionId>,
+    pub time: Time,
+    number: VersionNumber,
+}
+
+impl Written {
+    pub fn of(applied: Applied) -> Result<Self> {
+        let Effect::Version { number, versioning, time } = applied.effect else { return Err(cancelled()) };
+        let id = (versioning != Versioning::Never).then(|| VersionId::of(number, versioning));
+        Ok(Self { id, time, number })
+    }
+}
+
+pub(super) fn contended() -> Failure {
+    s3_error!(ConditionalRequestConflict, "other writers kept changing the object; try again").into()
+}
+
+impl Bucket<'_> {
+    /// Run it within [`Self::once`].
+    pub async fn write(
+        &self,
+        key: &Key,
+        change: Change,
+        conditions: &Conditions,
+        attempt: Attempt,
+    ) -> Result<Applied> {
+        let mut guess = self.guess(key, conditions).await;
+        for _ in 0..ROUNDS {
+            let condition = match guess.take() {
+                Some(condition) => condition,
+                None => self.resolve(key, conditions, Recency::Fresh).await?,
+            };
+            let (action, staged) = match change.clone() {
+                Change::Save { staged, labels: Labels(metadata), completes } => {
+                    (Action::Save { condition, content: staged.content, metadata, completes }, Some(staged))
+                }
+                Change::Delete => (Action::Delete { condition }, None),
+            };
+            match self.call(key, attempt, action, staged).await {
+                Err(Error::Conflict { .. }) if condition == Condition::Absent => {
+                    fail!(PreconditionFailed, "the object exists already");
+                }
+                Err(Error::Conflict { .. }) => {}
+                result => return Ok(result?),
+            }
+        }
+        Err(contended())
+    }
+
+    /// The labels that were saved: `own` if this attempt made the version. Empty if another did, and it has gone.
+    pub async fn labels_of(&self, key: &Key, written: &Written, own: Option<Labels>) -> Result<Labels> {
+        if let Some(own) = own {
+            return Ok(own);
+        }
+        Ok(self.kept(key, written.number).await?.map(|version| Labels(version.metadata)).unwrap_or_default())
+    }
+
+    /// A condition for the ring that implies these, found without the wait of a fresh read.
+    async fn guess(&self, key: &Key, conditions: &Conditions) -> Option<Condition> {
+        if conditions.is_none() {
+            Some(Condition::Always)
+        } else if conditions.is_absence() {
+            Some(Condition::Absent)
+        } else {
+            // A failure counts only if it is fresh.
+            self.resolve(key, conditions, Recency::NEVER_BACKWARD).await.ok()
+        }
+    }
+
+    async fn resolve(&self, key: &Key, conditions: &Conditions, recency: Recency) -> Result<Condition> {
+        let latest = self.user.stat(key, Pick::Latest, recency).await?.value;
+        conditions.admit(latest.as_ref())?;
+        Ok(Condition::Version(latest.map_or(VersionNumber(0), |latest| latest.number)))
+    }
+}
