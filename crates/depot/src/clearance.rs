@@ -1,13 +1,16 @@
-//! Deleting the content of the rings that this server has left.
+//! Deleting the content of the rings that this server has left. The chunks of unfinished uploads are first
+//! [handed off](crate::handoff) to the members.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
-use keel_machine::{Action, Instant, Notice, Write};
+use keel_machine::{Action, Instant, Notice, Now, Write};
 use keel_proof::content::ChunkId;
-use keel_proof::{Committee, Hash, KeyRange, RingId, Time};
+use keel_proof::{Committee, Hash, RingId, ServerId, Time};
 
-use crate::yard::Yard;
+use crate::handoff::Handoff;
+use crate::yard::{RECEIPT_LIFETIME, Yard};
 
 /// About 5,000 chunks a second.
 const TICK: Duration = Duration::from_millis(50);
@@ -15,15 +18,25 @@ const STEPS: usize = 256;
 
 #[derive(Default)]
 pub struct Clearance {
-    /// Each ring's range, and how far it has been cleared.
-    rings: BTreeMap<RingId, (KeyRange, ChunkId)>,
+    rings: BTreeMap<RingId, LeftRing>,
+    /// The rings take turns.
+    polled_last: RingId,
     next_tick: Instant,
 }
 
+struct LeftRing {
+    /// The newest that was known when this server left.
+    committee: Arc<Committee>,
+    /// The last chunk that was looked at. `None` once all have been.
+    after: Option<ChunkId>,
+    handoff: Handoff,
+}
+
 impl Clearance {
-    pub fn begin(&mut self, Committee { ring, range, .. }: &Committee) {
-        let start = ChunkId { project: range.start.project, hash: Hash::default() };
-        self.rings.insert(*ring, (range.clone(), start));
+    pub fn begin(&mut self, committee: &Arc<Committee>) {
+        let after = Some(ChunkId { project: committee.range.start.project, hash: Hash::default() });
+        let left = LeftRing { committee: Arc::clone(committee), after, handoff: Handoff::default() };
+        self.rings.insert(committee.ring, left);
     }
 
     /// For a ring that we are joining again.
@@ -31,24 +44,52 @@ impl Clearance {
         self.rings.remove(&ring);
     }
 
-    pub fn poll(&mut self, now: Instant, yard: &Yard, out: &mut Vec<Action>) {
-        let Some(mut first) = self.rings.first_entry().filter(|_| self.next_tick <= now) else { return };
-        self.next_tick = now + TICK;
-        let (range, cleared) = first.get_mut();
-        let page = yard.shelf.disk.kept_after(Some(*cleared), STEPS);
+    /// Whether this chunk is of a ring that is being cleared. Its members may still fetch what is left.
+    pub fn covers(&self, ring: RingId, chunk: &ChunkId) -> bool {
+        self.rings.get(&ring).is_some_and(|left| left.committee.range.meets(chunk.project))
+    }
+
+    pub fn on_taken(&mut self, member: ServerId, ring: RingId, chunk: ChunkId) {
+        self.rings.entry(ring).and_modify(|left| left.handoff.on_taken(member, chunk));
+    }
+
+    pub fn poll(&mut self, now: Now, yard: &Yard, out: &mut Vec<Action>) {
+        let next = self.rings.iter_mut().min_by_key(|(ring, _)| **ring <= self.polled_last);
+        let Some((&ring, left)) = next.filter(|_| self.next_tick <= now.instant) else { return };
+        (self.polled_last, self.next_tick) = (ring, now.instant + TICK);
+        let mut spent = if left.handoff.has_room() { left.scan(now, yard) } else { Vec::new() };
+        let announced = yard.seats.directory.announcements.get(&ring).map(|it| &it.committee);
+        let newest = announced.filter(|it| it.epoch > left.committee.epoch).unwrap_or(&left.committee);
+        spent.extend(left.handoff.poll(now.instant, newest, out));
         // A project that goes on in another ring of ours is left to that ring's census.
-        let unneeded =
-            |chunk: &&ChunkId| range.meets(chunk.project) && yard.seats.collector(chunk.project).is_none();
-        for chunk in page.iter().map(|(chunk, _)| chunk).filter(unneeded) {
-            out.push(Action::Write(Write::Discard(*chunk, Time(u64::MAX))));
-        }
-        match page.last().filter(|(last, _)| range.meets(last.project)) {
-            Some((last, _)) => *cleared = *last,
-            None => out.push(Action::Notice(Notice::Rare(first.remove_entry().0, "deleted its content"))),
+        spent.retain(|chunk| yard.seats.collector(chunk.project).is_none());
+        out.extend(spent.into_iter().map(|chunk| Action::Write(Write::Discard(chunk, Time(u64::MAX)))));
+        if left.after.is_none() && left.handoff.is_idle() {
+            self.rings.remove(&ring);
+            out.push(Action::Notice(Notice::Rare(ring, "deleted its content")));
         }
     }
 
     pub fn deadline(&self) -> Option<Instant> {
         (!self.rings.is_empty()).then_some(self.next_tick)
+    }
+}
+
+impl LeftRing {
+    /// Looks at the next chunks on the disk. Hands off those of uploads, and gives the rest.
+    fn scan(&mut self, now: Now, yard: &Yard) -> Vec<ChunkId> {
+        let Some(after) = self.after else { return Vec::new() };
+        let (range, page) = (&self.committee.range, yard.shelf.disk.kept_after(Some(after), STEPS));
+        self.after = page.last().map(|(last, _)| *last).filter(|last| range.meets(last.project));
+        let mut rest = Vec::new();
+        for (chunk, kept) in page.into_iter().filter(|(chunk, _)| range.meets(chunk.project)) {
+            // Only an upload's lease outlasts a receipt. We no longer hear the ring's time, so our clock must do.
+            if kept.lease > Some(now.time + RECEIPT_LIFETIME) {
+                self.handoff.add(now.instant, chunk);
+            } else {
+                rest.push(chunk);
+            }
+        }
+        rest
     }
 }

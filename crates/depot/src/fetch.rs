@@ -87,6 +87,11 @@ impl Fetcher {
         self.wants.contains_key(chunk)
     }
 
+    /// Whether more can be wanted at another server's bidding, without crowding out uploads and repairs.
+    pub fn has_room_to_spare(&self) -> bool {
+        self.wants.len() < MAX_WANTS / 8
+    }
+
     /// Starts asking at `at`. False if the chunk cannot be wanted now.
     pub fn want(
         &mut self,

@@ -11,6 +11,7 @@
 //! In the background, a member fetches what was certified without it (`fill`), compares its chunks with
 //! the versions that need them and collects the rest (`census`), reads them back (`scrub`), checks that the
 //! other members still have theirs (`challenge`), and deletes those of a ring that it has left (`clearance`).
+//! Before that, it passes the ring's unfinished uploads to the members (`handoff`).
 
 #![warn(clippy::disallowed_methods, clippy::iter_over_hash_type)]
 
@@ -20,6 +21,7 @@ mod clearance;
 mod fetch;
 mod fill;
 mod gather;
+mod handoff;
 mod intake;
 mod scrub;
 mod seats;
@@ -33,7 +35,7 @@ use std::time::Duration;
 use keel_machine::{Action, Context, Event, Input, Instant, Machine, Now, Peer};
 use keel_proof::Hash;
 use keel_wire::Message;
-use keel_wire::depot::ToDepot;
+use keel_wire::depot::{ToDepot, Transfer};
 
 use census::Census;
 use challenge::Challenger;
@@ -139,7 +141,13 @@ impl Machine for Depot {
                 self.intake.on_step(now, link, uploader, step, &mut self.yard, out);
             }
             Input::Message(Peer::Server(from), Message::Depot(ToDepot::Member { ring, chunk, message })) => {
-                self.yard.on_transfer(now, from, ring, chunk, message, out);
+                match message {
+                    Transfer::Taken => self.clearance.on_taken(from, ring, chunk),
+                    Transfer::Want { .. } if self.clearance.covers(ring, &chunk) => {
+                        self.yard.serve_as_leaver(from, ring, chunk, out);
+                    }
+                    message => self.yard.on_transfer(now, from, ring, chunk, message, out),
+                }
             }
             Input::Message(Peer::Server(from), Message::Depot(ToDepot::Challenge(tag, asked))) => {
                 let stocked = || self.census.has_counted(asked.ring) && !self.fill.is_filling(asked.ring);
@@ -162,7 +170,7 @@ impl Machine for Depot {
     }
 
     fn poll(&mut self, now: Now, out: &mut Vec<Action>) {
-        let (now, yard) = (now.instant, &mut self.yard);
+        let (clocks, now, yard) = (now, now.instant, &mut self.yard);
         yard.shelf.count_discards(out);
         yard.fetcher.give_up_on_silence(now, out);
         self.intake.poll(now, yard, out);
@@ -173,7 +181,7 @@ impl Machine for Depot {
         self.challenger.poll(now, yard, out);
         // After all that reads the shelf, which shows a discard only once it has been carried out.
         self.census.poll(now, yard, out);
-        self.clearance.poll(now, yard, out);
+        self.clearance.poll(clocks, yard, out);
         yard.fetcher.ask(now, out);
         yard.shelf.tidy(now, out);
     }

@@ -1,6 +1,6 @@
 //! The rings that this server sits in, or is about to, each at its latest certified head.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -66,8 +66,12 @@ impl Seats {
 
     /// Any primary may be about to join a ring, and so need its content.
     pub fn may_fetch(&self, server: ServerId, ring: RingId, project: ProjectId) -> bool {
-        let primary = self.directory.servers.get(&server).is_some_and(|server| server.role == Role::Primary);
-        primary && self.get(ring).is_some_and(|snapshot| snapshot.lineage.committee().range.meets(project))
+        let meets = |snapshot: &Snapshot| snapshot.lineage.committee().range.meets(project);
+        self.is_primary(server) && self.get(ring).is_some_and(meets)
+    }
+
+    pub fn is_primary(&self, server: ServerId) -> bool {
+        self.directory.servers.get(&server).is_some_and(|server| server.role == Role::Primary)
     }
 
     pub fn time(&self, ring: RingId) -> Option<Time> {
@@ -97,19 +101,35 @@ impl Seats {
         others
     }
 
-    /// Those who left when the members last changed. They may have the only good copy of a recent file.
-    pub fn leavers(&self, ring: RingId) -> Vec<(ServerId, Duration)> {
-        let Some(lineage) = self.get(ring).map(|snapshot| &snapshot.lineage) else { return Vec::new() };
-        let (now, Some(me)) = (lineage.committee(), self.directory.servers.get(&self.me)) else {
-            return Vec::new();
-        };
-        let earlier = (0..now.epoch.0).rev().filter_map(|epoch| lineage.committee_at(Epoch(epoch)));
-        let mut leavers = earlier.map(|then| {
-            let gone =
-                then.members.iter().filter(|it| it.server != self.me && now.member(it.server).is_err());
-            gone.map(|it| (it.server, self.directory.delay(me.site, it.site) * 2)).collect::<Vec<_>>()
-        });
-        leavers.find(|gone| !gone.is_empty()).unwrap_or_default()
+    /// The servers that may have chunks which no member has: those who left when the members last changed, for a
+    /// recent file, and those who left within an upload's `lease`.
+    pub fn leavers(&self, ring: RingId, lease: Duration) -> Vec<(ServerId, Duration)> {
+        let recent = self.recent_leavers(ring, lease);
+        if !recent.is_empty() {
+            return recent;
+        }
+        self.departures(ring).map(|(_, gone)| gone).find(|gone| !gone.is_empty()).unwrap_or_default()
+    }
+
+    /// With the round trip to each, the latest to leave first.
+    pub fn recent_leavers(&self, ring: RingId, within: Duration) -> Vec<(ServerId, Duration)> {
+        let (now, mut listed) = (self.time(ring).unwrap_or_default(), BTreeSet::new());
+        let recent = self.departures(ring).take_while(|(ended, _)| now.since(*ended) <= within);
+        recent.flat_map(|(_, gone)| gone).filter(|(server, _)| listed.insert(*server)).collect()
+    }
+
+    /// For each past epoch, the latest first: when it ended, and those of its members who are members no longer.
+    fn departures(&self, ring: RingId) -> impl Iterator<Item = (Time, Vec<(ServerId, Duration)>)> {
+        let known = self.get(ring).map(|it| &it.lineage).zip(self.directory.servers.get(&self.me));
+        known.into_iter().flat_map(move |(lineage, me)| {
+            let now = lineage.committee();
+            (0..now.epoch.0).rev().map(Epoch).map_while(move |epoch| {
+                let members = lineage.committee_at(epoch)?.members.iter();
+                let gone = members.filter(|it| it.server != self.me && now.member(it.server).is_err());
+                let gone = gone.map(|it| (it.server, self.directory.delay(me.site, it.site) * 2));
+                Some((lineage.since(epoch).first()?.last_head().time, gone.collect()))
+            })
+        })
     }
 
     /// The writer behind an upload. A right too new for us to have seen is declined, and the client asks again.

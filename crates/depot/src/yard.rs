@@ -16,7 +16,7 @@ use crate::seats::Seats;
 use crate::shelf::Shelf;
 
 /// Well over a request's lifetime. The chunks of a version that expires sooner stay this long all the same.
-const RECEIPT_LIFETIME: Duration = Duration::from_secs(300);
+pub const RECEIPT_LIFETIME: Duration = Duration::from_secs(300);
 
 pub struct Yard {
     pub seats: Seats,
@@ -46,7 +46,7 @@ impl Yard {
 
     /// Fetches a chunk, from `source` if it will, unless it has come by `at`. False if too many are wanted.
     pub fn want(&mut self, at: Instant, ring: RingId, chunk: ChunkId, source: Option<ServerId>) -> bool {
-        let sources = [self.seats.others(ring, source), self.seats.leavers(ring)].concat();
+        let sources = [self.seats.others(ring, source), self.seats.leavers(ring, self.lease)].concat();
         self.fetcher.want(at, ring, chunk, sources, source.is_some())
     }
 
@@ -104,7 +104,8 @@ impl Yard {
                 self.fetcher.delivered(now, from, chunk);
                 self.keep(now, ring, chunk, bytes, out);
             }
-            Transfer::Here(_) => {}
+            Transfer::Here(_) | Transfer::Taken => {}
+            Transfer::Take => self.take_over(now, from, ring, chunk, out),
             Transfer::Push { bytes, relays } => {
                 self.push(ring, chunk, &bytes, &relays, out);
                 // A push that trails its save would lease the chunk anew, for an upload that is over.
@@ -113,6 +114,37 @@ impl Yard {
                 }
             }
         }
+    }
+
+    /// A leaver repeats its request until it is told that we have the chunk.
+    fn take_over(
+        &mut self,
+        now: Instant,
+        from: ServerId,
+        ring: RingId,
+        chunk: ChunkId,
+        out: &mut Vec<Action>,
+    ) {
+        let leaver =
+            self.seats.recent_leavers(ring, self.lease).into_iter().find(|(server, _)| *server == from);
+        let Some(leaver) = leaver else { return };
+        if self.shelf.kept(&chunk).is_some() {
+            out.push(transfer(from, ring, chunk, Transfer::Taken));
+        } else if self.fetcher.has_room_to_spare() && !self.shelf.disk.nearly_full() {
+            self.fetcher.want(
+                now,
+                ring,
+                chunk,
+                [vec![leaver], self.seats.others(ring, None)].concat(),
+                false,
+            );
+        }
+    }
+
+    pub fn serve_as_leaver(&self, to: ServerId, ring: RingId, chunk: ChunkId, out: &mut Vec<Action>) {
+        let bytes = self.seats.is_primary(to).then(|| self.shelf.read(&chunk)).flatten();
+        out.extend(bytes.is_some().then(|| transfer(to, ring, chunk, Transfer::Coming)));
+        out.push(transfer(to, ring, chunk, bytes.map_or(Transfer::Lack, Transfer::Here)));
     }
 
     fn serve(

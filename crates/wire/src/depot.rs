@@ -13,7 +13,7 @@ pub const OFFER_HASHES: usize = 256;
 pub enum ToDepot {
     /// From a client, which must be one of the project's writers.
     Upload(Uploader, Step),
-    /// From another member of the ring.
+    /// From another member of the ring, or a server that is joining it or has left it.
     Member {
         ring: RingId,
         chunk: ChunkId,
@@ -67,6 +67,10 @@ pub enum Transfer {
     Lack,
     /// The chunk follows. This goes at once and on the small messages' lane, so it shows how long they queue.
     Coming,
+    /// From a server that has left the ring: fetch this chunk of an unfinished upload, before I delete it.
+    Take,
+    /// The answer to `Take`, if the member has the chunk by then.
+    Taken,
 }
 
 /// One byte of a chunk of a kept version.

@@ -5,6 +5,7 @@ mod lost_votes;
 mod moves;
 mod recoveries;
 mod stolen_ring;
+mod uploads;
 
 use std::time::Duration;
 

@@ -125,6 +125,8 @@ fn to_depot(pins: &mut Pins) {
         Transfer::Here(blob()),
         Transfer::Lack,
         Transfer::Coming,
+        Transfer::Take,
+        Transfer::Taken,
     ]);
     pins.variants([Response::Slice(Slice(blob())), Response::Lack(HEIGHT), Response::NotYet]);
 }
