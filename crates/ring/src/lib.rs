@@ -1,22 +1,34 @@
 //! A primary's part in its rings: chained, pipelined PBFT, with no IO and no clock.
 //!
 //! [`Primary`] is the machine. It holds one `seat` for each ring, and what the rings share: the vote
-//! log (`record`, `checkpoint`), the signer (`sealer`, `veil`), and the `pulse`s and measured `drag` by which
-//! leaders are judged. A save reads forward through these files of `seat/`:
+//! log (`record`, `checkpoint`), the signer (`sealer`, `veil`), and the `pulse`s that say who is alive.
 //!
-//! `intake` → `propose` → `execute` → `vote` → `certify`
+//! A seat connects four parts. Each owns its state, returns what should happen, and never calls the seat.
 //!
-//! The rest is for when that fails: `watch`, `rota` and `view_change` replace a leader, `catch_up` fetches
-//! what a member missed, and `rejoin` brings one back after a restart or a lost disk. `membership`,
-//! `split` and `obey` change the ring itself.
+//! | part | holds |
+//! |---|---|
+//! | `pbft` | all of safety: votes, locks and view changes. It has no timers. |
+//! | `pacemaker` | all of liveness: when to replace a leader, and by whom. It cannot touch the vote state. |
+//! | `blocks` | the executed blocks, and those that wait for their parents |
+//! | `pool` | the waiting requests, and the clients that wait for them |
+//!
+//! A save reads forward through these files:
+//!
+//! `seat/intake` → `seat/propose` → `seat/execute` → `pbft/vote` → `seat/certify`
+//!
+//! In `seat/`, `catch_up` fetches what a member missed, and `rejoin` brings a member back after a restart or a lost
+//! disk. `membership`, `split` and `obey` change the ring itself.
 
 #![warn(clippy::disallowed_methods, clippy::iter_over_hash_type)]
 
+mod blocks;
 mod catalog_key;
 mod checkpoint;
-mod drag;
 mod keyring;
 mod pace;
+mod pacemaker;
+mod pbft;
+mod pool;
 mod primary;
 mod pulse;
 mod record;

@@ -4,10 +4,10 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use keel_proof::{Blob, Block, Epoch, Hash, Head, Height, Position, Quorum, RingId, SecretKey};
-use keel_proof::{Evidence, Mandate, Succession, View, VotingKeys, encode};
+use keel_proof::{Blob, Block, Evidence, Mandate, Quorum, RingId, SecretKey, Succession, VotingKeys, encode};
 
 use crate::keyring::Seeds;
+use crate::pbft::{self, VoteState};
 
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(crate) enum Record {
@@ -20,7 +20,7 @@ pub(crate) enum Record {
 pub(crate) enum SeatRecord {
     /// Its content was written just before.
     Block(Arc<Block>),
-    Promise(Promise),
+    Promise(VoteState),
     /// A lock, or a certificate.
     Quorum(Arc<Quorum>),
     Succession(Succession),
@@ -29,29 +29,12 @@ pub(crate) enum SeatRecord {
     Joining(Box<Mandate>),
 }
 
-/// What a member's signatures have bound it to, beside its lock.
-#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Promise {
-    pub epoch: Epoch,
-    /// It votes in no lower view.
-    pub view: View,
-    /// In this view it prepares only descendants of this head. `None` until the view has a base.
-    pub tip: Option<Tip>,
-    /// Its highest prepare vote.
-    pub prepared: Option<Position>,
-    /// It votes no more in this epoch.
-    pub fenced: bool,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Tip {
-    pub height: Height,
-    pub hash: Hash,
-}
-
-impl From<&Head> for Tip {
-    fn from(head: &Head) -> Self {
-        Self { height: head.height, hash: head.hash() }
+impl From<pbft::Record> for SeatRecord {
+    fn from(record: pbft::Record) -> Self {
+        match record {
+            pbft::Record::State(state) => Self::Promise(state),
+            pbft::Record::Lock(lock) => Self::Quorum(lock),
+        }
     }
 }
 
@@ -91,7 +74,10 @@ pub fn keys_in(record: &[u8]) -> Vec<SecretKey> {
 
 #[cfg(test)]
 mod tests {
+    use keel_proof::{Epoch, Hash, Height, Position, View};
+
     use super::*;
+    use crate::blocks::Tip;
 
     /// If this fails, old logs would read as damaged: raise the data folder's format with the bytes. What a
     /// record holds of other crates is pinned with the messages.
@@ -99,7 +85,7 @@ mod tests {
     fn the_bytes_of_every_record() {
         let (tip, prepared) =
             (Tip { height: Height(3), hash: Hash([4; 32]) }, Position { view: View(5), height: Height(6) });
-        let promise = Promise {
+        let promise = VoteState {
             epoch: Epoch(1),
             view: View(2),
             tip: Some(tip),

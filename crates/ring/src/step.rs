@@ -9,11 +9,14 @@ use keel_wire::reply::Reply;
 use keel_wire::ring::Echo;
 use keel_wire::{Message, Tag};
 
-use crate::drag::Drag;
 use crate::keyring::Keyring;
 use crate::pace::Pace;
+use crate::pacemaker::Drag;
 use crate::record::{Record, SeatRecord};
 use crate::sealer::Sealer;
+
+/// The delay to a server that our directory does not list yet.
+const UNKNOWN_DELAY: Duration = Duration::from_millis(60);
 
 pub(crate) struct Step<'a> {
     pub now: Now,
@@ -72,6 +75,11 @@ impl Step<'_> {
         self.context.directory.servers.get(&server).is_some_and(|server| server.role == Role::Primary)
     }
 
+    /// The configured delay to another server, one way.
+    pub fn delay_to(&self, server: ServerId) -> Duration {
+        delay_to(self.context, server).unwrap_or(UNKNOWN_DELAY)
+    }
+
     pub fn log(&mut self, ring: RingId, record: SeatRecord) {
         self.out.push(Action::Write(Write::Record(encode(&Record::Seat(ring, record)).into())));
     }
@@ -116,7 +124,7 @@ impl Step<'_> {
 }
 
 /// The configured delay from this server to another, one way.
-pub(crate) fn delay_to(Context { me, directory, .. }: &Context, other: ServerId) -> Option<Duration> {
+fn delay_to(Context { me, directory, .. }: &Context, other: ServerId) -> Option<Duration> {
     let site = |server| directory.servers.get(server).map(|server| server.site);
     Some(directory.delay(site(me)?, site(&other)?))
 }

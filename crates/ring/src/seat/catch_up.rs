@@ -15,9 +15,9 @@ use keel_proof::{
 use keel_wire::ring::{Parcel, Standing, ToMember};
 
 use super::Seat;
-use super::chain::{Chain, RECENT, RECENT_BLOCKS};
-use super::orphans::{Origin, parcel_bytes};
-use crate::record::Tip;
+use crate::blocks::Tip;
+use crate::blocks::chain::{Chain, RECENT, RECENT_BLOCKS};
+use crate::blocks::orphans::{Origin, parcel_bytes};
 use crate::step::Step;
 
 /// An answer to a fetch stops once it has this much.
@@ -152,7 +152,7 @@ impl Seat {
     fn inquire_of_those_ahead(&mut self, step: &mut Step) {
         // Without a seat only a later epoch matters: a wiped server may have a seat in it.
         let certified = if self.wants_a_seat() { self.highest_certified() } else { Height(u64::MAX) };
-        let ahead = self.peers.ahead_of(step.instant(), self.term.committee.epoch, certified);
+        let ahead = self.pacemaker.peers().ahead_of(step.instant(), self.pbft.committee().epoch, certified);
         if !ahead.is_empty() && self.catch_up.next_inquiry <= step.instant() {
             self.catch_up.next_inquiry = step.instant() + INQUIRY_SPACING;
             self.catch_up.inquiries += 1;
@@ -165,7 +165,7 @@ impl Seat {
     }
 
     pub(super) fn on_inquire(&mut self, step: &mut Step, from: ServerId, epoch: Epoch, nonce: Hash) {
-        self.peers.welcome(step.instant(), from);
+        self.pacemaker.on_inquiry(step.instant(), from);
         let standing = Standing {
             nonce,
             successions: self.lineage.since(epoch).to_vec(),
@@ -176,9 +176,9 @@ impl Seat {
                 .or(self.chain.certificate())
                 .cloned()
                 .map(Verified::into_inner),
-            lock: self.term.lock.clone().map(Verified::into_inner),
-            your_votes: self.term.tally.highest_of(from),
-            your_view_change: self.term.changes.statement_of(from),
+            lock: self.pbft.lock().cloned().map(Verified::into_inner),
+            your_votes: self.pbft.highest_votes_of(from),
+            your_view_change: self.pbft.view_change_of(from),
         };
         self.send(step, from, ToMember::Standing(Box::new(standing)));
     }
@@ -192,7 +192,7 @@ impl Seat {
     ) -> Result<(), Invalid> {
         // An answer to what we asked before a restart may start from an epoch that we have since lost.
         let from_epoch = standing.successions.first().map_or(Ok(epoch), Succession::ends)?;
-        if from_epoch > self.term.committee.epoch {
+        if from_epoch > self.pbft.committee().epoch {
             return Ok(());
         }
         self.follow(step, &standing.successions)?;
@@ -209,38 +209,23 @@ impl Seat {
     }
 
     pub(super) fn learn_unverified(&mut self, step: &mut Step, quorum: Arc<Quorum>) -> Result<(), Invalid> {
-        let unknown = Invalid::Epoch { expected: self.term.committee.epoch, found: quorum.head.epoch };
+        let unknown = Invalid::Epoch { expected: self.pbft.committee().epoch, found: quorum.head.epoch };
         let committee = self.lineage.committee_at(quorum.head.epoch).ok_or(unknown)?;
         let quorum = step.context.verifier.quorum(committee, quorum)?;
         self.learn(step, &quorum);
         Ok(())
     }
 
-    /// Whether a prepared head may still matter, and we do not hold it.
-    pub(super) fn lacks_chain_of(&self, prepared: &Quorum) -> bool {
-        let superseded = self.chain.certificate().is_some_and(|certificate| {
-            (certificate.head.epoch, certificate.position()) >= (prepared.head.epoch, prepared.position())
-        });
-        !superseded && !self.chain.holds(&prepared.head.hash())
-    }
-
     /// The block that we most need and do not have.
     fn wanted(&self) -> Option<Wanted> {
-        let term = &self.term;
-        let choosing_base = term.promise.tip.is_none() && term.leader() == self.me;
-        let locks = term.lock.iter().chain(term.changes.locks_for(term.view()).filter(|_| choosing_base));
-        let prepared = locks.filter(|lock| self.lacks_chain_of(lock)).map(|lock| &lock.head);
+        let locks = self.pbft.lock().into_iter().chain(self.pbft.candidate_bases());
+        let prepared = locks.filter(|lock| self.chain.lacks(lock)).map(|lock| &lock.head);
         let certified = self.catch_up.goal.iter().map(|goal| &goal.head);
-        let base = term.promise.tip.map(|tip| (tip.height, tip.hash));
-        let vouched = certified.chain(prepared).map(|head| (head.height, head.hash())).chain(base);
-        let seconded = term.tally.highest_seconded(term.view(), term.committee.faults());
-        let proposed = term.proposed.last_key_value().map(|(height, hash)| (*height, *hash));
-        let mut all = vouched
-            .map(|head| (head, Origin::Vouched))
-            .chain(seconded.into_iter().chain(proposed).map(|head| (head, Origin::Fetched)));
-        all.find_map(|((height, hash), origin)| {
-            Some(Wanted { hash: self.first_missing(height, hash)?, origin })
-        })
+        let vouched = certified.chain(prepared).map(Tip::from).chain(self.pbft.state().tip);
+        let unvouched = self.pbft.highest_seconded().into_iter().chain(self.pbft.last_proposal());
+        let mut all =
+            vouched.map(|tip| (tip, Origin::Vouched)).chain(unvouched.map(|tip| (tip, Origin::Fetched)));
+        all.find_map(|(tip, origin)| Some(Wanted { hash: self.first_missing(tip.height, tip.hash)?, origin }))
     }
 
     fn first_missing(&self, height: Height, hash: Hash) -> Option<Hash> {
@@ -250,7 +235,8 @@ impl Seat {
     }
 
     /// The leader of a view that has just begun is being timed, and must not fail because others withhold its base.
-    pub(super) fn fetch_base(&mut self, step: &mut Step, base: Tip) {
+    pub(super) fn fetch_base(&mut self, step: &mut Step) {
+        let Some(base) = self.pbft.state().tip else { return };
         if let Some(hash) = self.first_missing(base.height, base.hash) {
             // What we hold above the final head may be the old leader's fork.
             (self.catch_up.fetch, self.catch_up.turn, self.catch_up.failures) = (None, 0, 1);
@@ -264,14 +250,15 @@ impl Seat {
             return;
         }
         let mut peers: Vec<_> =
-            self.others().filter(|server| self.peers.is_alive(step.instant(), *server)).collect();
-        let is_new = self.term.promise.prepared.is_none_or(|prepared| prepared.view < self.term.view());
+            self.others().filter(|server| self.pacemaker.peers().is_alive(step.instant(), *server)).collect();
+        let is_new = self.pbft.state().prepared.is_none_or(|prepared| prepared.view < self.pbft.view());
+        let ctx = self.pacemaker_ctx(step);
         peers.sort_by_key(|&server| {
-            let holds_the_base = is_new && server == self.term.leader();
-            (!holds_the_base, self.is_barred(step.instant(), server), self.delay_to(step, server))
+            let holds_the_base = is_new && server == self.pbft.leader();
+            (!holds_the_base, self.pacemaker.is_barred(&ctx, server), step.delay_to(server))
         });
         let Some(&from) = peers.get(self.catch_up.turn % peers.len().max(1)) else { return };
-        let until = step.instant() + self.delay_to(step, from) * 2 + FETCH_TIMEOUT;
+        let until = step.instant() + step.delay_to(from) * 2 + FETCH_TIMEOUT;
         self.catch_up.fetch = Some(Fetch { wanted, from, until });
         // What we hold above the final head is most likely on the same chain, so try that first.
         let highest_held = self.chain.candidates().map(|held| held.block.head.height).max();
@@ -359,13 +346,13 @@ impl Seat {
 
     fn is_too_far_behind(&self) -> bool {
         self.is_out_of_reach()
-            || self.catch_up.goal.is_some() && self.catch_up.failures >= self.term.committee.members.len()
+            || self.catch_up.goal.is_some() && self.catch_up.failures >= self.pbft.committee().members.len()
     }
 
     pub(super) fn on_damage(&mut self, step: &mut Step) {
         step.rare(self.ring(), "found its state damaged");
         self.catch_up.damaged = true;
-        self.term.lead = None;
+        self.lead = None;
         self.ask_for_copy(step);
     }
 
@@ -402,7 +389,8 @@ impl Seat {
             self.receive(block.head.hash(), self.parcel(step, &block), Origin::Vouched);
         }
         self.moved_on(step);
-        self.follow(step, snapshot.lineage.since(self.term.committee.epoch)).expect("a lineage is verified");
+        self.follow(step, snapshot.lineage.since(self.pbft.committee().epoch))
+            .expect("a lineage is verified");
         self.learn(step, &snapshot.certificate.as_quorum());
         self.finalize_known(step);
         self.settle_all(step);

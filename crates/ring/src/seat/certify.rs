@@ -12,9 +12,11 @@ use keel_proof::{
 use keel_wire::reply::Reply;
 use keel_wire::ring::Vote;
 
-use super::waiters::Waiter;
-use super::{Seat, Term};
-use crate::record::{SeatRecord, Tip};
+use super::Seat;
+use crate::blocks::Tip;
+use crate::pbft::Pbft;
+use crate::pool::waiters::Waiter;
+use crate::record::SeatRecord;
 use crate::step::Step;
 
 /// A certificate can be had again from the others, so not every one is logged.
@@ -69,7 +71,7 @@ impl Seat {
             self.bequeath(step, held);
             self.membership.count(held);
             step.pace.count(step.now.instant, self.ring(), held.executed.outcomes.len());
-            self.crowd.count(step.instant(), &held.block);
+            self.pacemaker.on_final_block(step.instant(), &held.block);
             for (request, _) in &held.executed.outcomes {
                 self.settle(step, *request);
             }
@@ -80,16 +82,15 @@ impl Seat {
     /// Drops what the final head has passed.
     pub(super) fn moved_on(&mut self, step: &mut Step) {
         let height = self.chain.height();
-        self.term.tally.drop_long_before(height);
-        self.term.proposed = self.term.proposed.split_off(&height.next());
-        if let Some(lead) = &mut self.term.lead {
+        self.pbft.on_finalized(height);
+        if let Some(lead) = &mut self.lead {
             lead.flight.certified(
                 step.instant(),
                 height,
-                step.drag.on_a_save(step.instant(), &self.term.committee),
+                step.drag.on_a_save(step.instant(), self.pbft.committee()),
             );
         }
-        self.watch.certified(step.instant(), height);
+        self.pacemaker.on_finalized(step.instant(), height);
     }
 
     /// A request has its outcome.
@@ -145,7 +146,7 @@ impl Seat {
 
     /// Enters the newest epoch that these successions prove.
     pub(super) fn follow(&mut self, step: &mut Step, successions: &[Succession]) -> Result<(), Invalid> {
-        let old = self.term.committee.epoch;
+        let old = self.pbft.committee().epoch;
         let verdict = self.lineage.extend(&step.context.verifier, successions);
         let new = self.lineage.since(old).to_vec();
         let Some(last) = new.last() else { return verdict };
@@ -154,10 +155,13 @@ impl Seat {
             step.log(self.ring(), SeatRecord::Succession(succession.clone()));
         }
         self.renew_key(step);
-        let (led, start) = (self.term.leader() == self.me, Tip::from(last.last_head()));
-        let ended = std::mem::replace(&mut self.term, Term::new(Arc::clone(self.lineage.committee()), start));
-        self.watch.epoch_began();
-        if self.term.committee.range != ended.committee.range {
+        let (ended, committee) = (Arc::clone(self.pbft.committee()), Arc::clone(self.lineage.committee()));
+        self.led_last_view = self.pbft.leader() == self.me;
+        self.lead = None;
+        self.pbft = Pbft::new(self.me, Arc::clone(&committee), Tip::from(last.last_head()));
+        self.pacemaker.on_epoch(step.instant(), Arc::clone(&committee));
+        let early = std::mem::take(&mut self.early);
+        if committee.range != ended.range {
             self.announce_offshoots(old);
             self.send_on_the_disowned(step);
         }
@@ -165,18 +169,11 @@ impl Seat {
             self.catch_up.give_up_above(cut.height);
             self.rejoin.expect_no_more_than(cut.height);
         }
-        // A leaver stays a guest for a moment, to see the ring go on without it.
-        ended
-            .committee
-            .servers()
-            .filter(|server| *server != self.me)
-            .for_each(|server| self.peers.welcome(step.instant(), server));
-        self.watch.led = led;
-        self.begin_view(step, start, true);
+        self.agree(step, |pbft, ctx| pbft.resume(ctx, true));
         if let Succession::Handover { certificate, .. } = last {
             self.learn_unverified(step, Arc::clone(&certificate.0))?;
         }
-        for (from, message) in ended.early {
+        for (from, message) in early {
             self.on_member(step, from, old.next(), message);
         }
         verdict

@@ -6,13 +6,14 @@ use std::sync::Arc;
 
 use keel_machine::{Action, Peer, Pinned, Write};
 use keel_proof::content::{ChunkId, Content};
-use keel_proof::{Blob, Block, Entry, Hash, Height, Invalid, ServerId, View};
+use keel_proof::{Blob, Block, Entry, Hash, Invalid};
 use keel_rules::{Error, Executed};
 use keel_wire::ring::Parcel;
 
-use super::chain::Held;
-use super::orphans::{Origin, Orphan};
-use super::{Seat, WINDOW, rules};
+use super::{Seat, rules};
+use crate::blocks::Tip;
+use crate::blocks::chain::Held;
+use crate::blocks::orphans::{Origin, Orphan};
 use crate::record::SeatRecord;
 use crate::step::Step;
 
@@ -24,35 +25,6 @@ const WORK_PER_POLL: usize = 256;
 const TRUST_WEIGHT: usize = 128 * 1024 * 1024;
 
 impl Seat {
-    pub(super) fn on_propose(&mut self, from: ServerId, view: View, parcel: Parcel) -> Result<(), Invalid> {
-        if self.term.committee.leader(view).server != from || parcel.block.batch.view != view {
-            return Err(Invalid::Malformed("a proposal from a member that does not lead its view"));
-        }
-        let head = &parcel.block.head;
-        if head.epoch != self.term.committee.epoch {
-            return Err(Invalid::Epoch { expected: self.term.committee.epoch, found: head.epoch });
-        }
-        if view != self.term.view()
-            || head.height <= self.chain.height()
-            || !self.is_within_reach(head.height)
-        {
-            return Ok(());
-        }
-        let hash = head.hash();
-        // A second proposal for a height proves no lie: a leader may have crashed before it synced the first.
-        if self.note_proposal(head.height, hash) {
-            self.receive(hash, parcel, Origin::Proposed);
-        }
-        Ok(())
-    }
-
-    /// Whether this height could be in flight, going by the quorums that we know of. The lock counts too:
-    /// views that prepare and never commit each build on the last, any distance past the certificates.
-    pub(super) fn is_within_reach(&self, height: Height) -> bool {
-        let locked = self.term.locked_at().map(|lock| lock.height).unwrap_or_default();
-        height.0 <= self.highest_certified().max(locked).0.saturating_add(2 * WINDOW)
-    }
-
     pub(super) fn receive(&mut self, hash: Hash, parcel: Parcel, origin: Origin) {
         if self.chain.holds(&hash) {
             self.catch_up.revisit = true;
@@ -64,7 +36,7 @@ impl Seat {
 
     pub(super) fn execute_ready(&mut self, step: &mut Step) {
         if std::mem::take(&mut self.catch_up.revisit) {
-            self.prepare(step);
+            self.agree(step, |pbft, ctx| pbft.prepare(ctx));
         }
         let mut work = 0;
         while work < WORK_PER_POLL
@@ -72,11 +44,11 @@ impl Seat {
         {
             work += 1 + orphan.parcel.block.batch.entries.len();
             // A leader that has sent one invalid block could keep us busy with more.
-            if orphan.origin == Origin::Proposed && self.watch.cheated {
+            if orphan.origin == Origin::Proposed && self.pacemaker.leader_has_cheated() {
                 continue;
             }
             let vouched = orphan.origin == Origin::Vouched;
-            if !vouched && self.chain.weight_on_trust(self.term.view()) > TRUST_WEIGHT {
+            if !vouched && self.chain.weight_on_trust(self.pbft.view()) > TRUST_WEIGHT {
                 continue;
             }
             let checked = self.execute(step, &orphan.parcel.block, vouched).map(|executed| {
@@ -88,10 +60,10 @@ impl Seat {
                 Some(Ok(executed)) => self.hold(step, hash, orphan.parcel, executed, vouched),
                 Some(Err(Error::Invalid(why)))
                     if orphan.origin == Origin::Proposed
-                        && orphan.parcel.block.batch.view == self.term.view() =>
+                        && orphan.parcel.block.batch.view == self.pbft.view() =>
                 {
-                    self.watch.cheated = true;
-                    step.blame(Peer::Server(self.term.leader()), why);
+                    self.pacemaker.on_invalid_proposal();
+                    step.blame(Peer::Server(self.pbft.leader()), why);
                 }
                 Some(Err(Error::Invalid(_))) => self.on_bad_block(step),
                 Some(Err(Error::Missing(_))) => self.on_damage(step),
@@ -138,15 +110,13 @@ impl Seat {
             step.out.push(Action::Write(Write::Chunk(chunk, contents[index].clone())));
         }
         step.log(self.ring(), SeatRecord::Block(block.clone()));
-        if self.term.proposed.get(&block.head.height) == Some(&hash) {
+        let tip = Tip { height: block.head.height, hash };
+        if self.pbft.is_proposed(tip) {
             self.catch_up.fed(step.instant(), block.head.time);
         }
-        let height = block.head.height;
-        self.chain.hold(hash, Held::new(block, executed, (!vouched).then_some(self.term.view())));
+        self.chain.hold(hash, Held::new(block, executed, (!vouched).then_some(self.pbft.view())));
         self.orphans.parent_is_held(hash);
-        self.keep_lock();
-        self.prepare(step);
-        self.count_votes_at(step, height, hash);
+        self.agree(step, |pbft, ctx| pbft.on_block_held(ctx, tip));
         self.finalize_known(step);
     }
 

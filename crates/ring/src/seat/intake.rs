@@ -12,8 +12,8 @@ use keel_wire::reply::{Declined, Reply};
 use keel_wire::ring::{Asker, Update};
 
 use super::Seat;
-use super::pool::Account;
-use super::waiters::Waiter;
+use crate::pool::Account;
+use crate::pool::waiters::Waiter;
 use crate::step::Step;
 
 /// Clients have mostly shown a new leader what they showed us. So we forward it only if, after a round
@@ -25,8 +25,8 @@ impl Seat {
     pub fn on_submit(&mut self, step: &mut Step, link: Link, asker: Asker, update: Update) {
         let request = update.entry.signed.request.request_key();
         let waiter = Waiter { link, asker, early: false };
-        if asker.epoch < self.term.committee.epoch
-            && !self.term.committee.range.contains(&update.entry.signed.request.key)
+        if asker.epoch < self.pbft.committee().epoch
+            && !self.pbft.committee().range.contains(&update.entry.signed.request.key)
         {
             self.send_on(step, &waiter);
         } else if self.wait(step, request, waiter)
@@ -46,7 +46,7 @@ impl Seat {
 
     pub(super) fn on_forward(&mut self, step: &mut Step, from: ServerId, update: Update, guaranteed: bool) {
         let guaranteed =
-            guaranteed && self.term.committee.member(from).is_ok() && self.pool.may_be_hurried_by(from);
+            guaranteed && self.pbft.committee().member(from).is_ok() && self.pool.may_be_hurried_by(from);
         let request = update.entry.signed.request.request_key();
         if self.pool.get(&request).is_none() && !self.is_decided(&request) {
             // The forwarder may be in another epoch, or have another time, so a refusal blames nobody.
@@ -84,7 +84,7 @@ impl Seat {
         request: RequestKey,
         update: Update,
     ) -> Result<(), Declined> {
-        let is_news = self.term.leader() != self.me && self.pool.get(&request).is_none();
+        let is_news = self.pbft.leader() != self.me && self.pool.get(&request).is_none();
         if is_news && !update.content.is_empty() && step.context.disk.nearly_full() {
             return Err(Declined::Full);
         }
@@ -101,17 +101,17 @@ impl Seat {
     ) -> Result<(), Declined> {
         match self.pool.get(&request) {
             Some(pending) if pending.update.entry.receipts == update.entry.receipts => return Ok(()),
-            Some(_) if self.is_still_owed(step, &request) => return Ok(()),
+            Some(pending) if pending.is_owed(&self.rules(step), step.now.time) => return Ok(()),
             _ => {}
         }
-        let following = self.term.leader() != self.me;
+        let following = self.pbft.leader() != self.me;
         self.check_update(step, &update)
-            .map_err(|why| Declined::Invalid(self.term.committee.epoch, why.to_string()))?;
+            .map_err(|why| Declined::Invalid(self.pbft.committee().epoch, why.to_string()))?;
         let account = self.account_of(step, &update.entry);
         let guaranteed = if following { self.pool.would_guarantee(&account) } else { vouched };
-        let excess = following && !guaranteed && self.turns_copies_away(step);
+        let excess = following && !guaranteed && self.pacemaker.turns_copies_away(&self.pacemaker_ctx(step));
         if !following && self.pool.has_a_long_queue() {
-            self.crowd.queued(step.instant());
+            self.pacemaker.on_long_queue(step.instant());
         }
         if excess || !self.pool.has_room(&account, guaranteed) {
             return Err(Declined::Busy);
@@ -151,28 +151,19 @@ impl Seat {
         let (Request { author, key, .. }, last) = (&entry.signed.request, self.chain.last());
         let has_a_share =
             last.state.right(key.project, author).is_ok_and(|right| right >= Some(Right::Write))
-                || self.term.committee.members.iter().any(|member| member.identity == *author)
+                || self.pbft.committee().members.iter().any(|member| member.identity == *author)
                 || self.rules(step).has_effect(&last.head, &last.state, entry, step.now.time);
         if has_a_share { Account::User(*author) } else { Account::Strangers }
     }
 
-    /// Whether a leader is obliged to take this request, wherever its clock stands within the tolerance.
-    pub(super) fn is_still_owed(&self, step: &Step, request: &RequestKey) -> bool {
-        let rules = self.rules(step);
-        let times = [step.now.time - CLOCK_TOLERANCE * 2, step.now.time + CLOCK_TOLERANCE];
-        self.pool
-            .get(request)
-            .is_some_and(|pending| times.iter().all(|at| rules.admit(&pending.update.entry, *at).is_ok()))
-    }
-
     fn forward(&mut self, step: &mut Step, request: RequestKey) {
         let Some(pending) = self.pool.get(&request) else { return };
-        let tip = self.term.promise.tip.and_then(|tip| self.chain.executed(&tip.hash));
+        let tip = self.pbft.state().tip.and_then(|tip| self.chain.executed(&tip.hash));
         if !tip.is_some_and(|tip| matches!(tip.state.outcome(&request), Ok(Some(_)))) {
-            self.send(step, self.term.leader(), pending.forward());
+            self.send(step, self.pbft.leader(), pending.forward());
         }
         if pending.guaranteed || pending.account != Account::Strangers {
-            self.pool.timed(pending.guaranteed).push_back((step.instant(), request));
+            self.pacemaker.on_forwarded(step.instant(), request, pending.guaranteed);
         }
     }
 
@@ -181,7 +172,7 @@ impl Seat {
     pub(super) fn send_ahead(&self, step: &mut Step) {
         if !self.pool.has_a_long_queue() {
             for pending in self.pool.keys().iter().filter_map(|request| self.pool.get(request)) {
-                self.send(step, self.term.leader(), pending.forward());
+                self.send(step, self.pbft.leader(), pending.forward());
             }
         }
     }
@@ -190,9 +181,9 @@ impl Seat {
     /// the last one, and so hold requests that nobody else has seen.
     pub(super) fn resubmit_all(&mut self, step: &mut Step, led: bool) {
         self.pool.reset();
-        let later = step.instant() + self.delay_to(step, self.term.leader()) * 2 + NEW_LEADER_GRACE;
+        let later = step.instant() + step.delay_to(self.pbft.leader()) * 2 + NEW_LEADER_GRACE;
         for request in self.pool.keys() {
-            if self.term.leader() == self.me {
+            if self.pbft.leader() == self.me {
                 self.pool.enqueue(request);
             } else if led || self.pool.get(&request).is_some_and(|pending| pending.guaranteed) {
                 self.forward(step, request);

@@ -17,9 +17,9 @@ use keel_wire::admin::Stocktaking;
 use keel_wire::ring::ToMember;
 
 use super::catch_up::CatchUp;
-use super::chain::{Chain, Held};
-use super::orphans::Orphans;
 use super::{Seat, genesis};
+use crate::blocks::chain::{Chain, Held};
+use crate::blocks::orphans::Orphans;
 use crate::record::SeatRecord;
 use crate::step::Step;
 
@@ -82,7 +82,7 @@ impl Seat {
     }
 
     pub(super) fn tick_membership(&mut self, step: &mut Step) {
-        let (committee, time) = (&self.term.committee, step.now.time);
+        let (committee, time) = (self.pbft.committee(), step.now.time);
         let applies = |mandate: &Mandate| mandate.seating().is_some_and(|it| it.applies_to(committee, time));
         self.membership.joining.take_if(|mandate| !applies(mandate));
         self.membership.left &= !self.wants_a_seat();
@@ -90,7 +90,8 @@ impl Seat {
             self.membership.next_visit = step.instant() + VISIT_SPACING;
             let now = step.instant();
             // Rule M4. Asking is also what makes the members send a guest their pulses.
-            let is_asked = |server: &ServerId| !self.is_member() || !self.peers.is_alive(now, *server);
+            let is_asked =
+                |server: &ServerId| !self.is_member() || !self.pacemaker.peers().is_alive(now, *server);
             for server in self.others().filter(is_asked) {
                 self.send(step, server, ToMember::Inquire { nonce: Default::default() });
             }
@@ -117,14 +118,14 @@ impl Seat {
         let logged = step.sealer.is_synced(self.membership.joining_sync);
         if stocked && recent && logged && self.rejoin.is_done() && !self.catch_up.is_copying() {
             step.rare(self.ring(), "asked to join");
-            let (epoch, voting) = (self.term.committee.epoch, step.offer(self.ring()));
+            let (epoch, voting) = (self.pbft.committee().epoch, step.offer(self.ring()));
             self.ask_for_epoch(step, Op::Join { mandate: Box::new(mandate.clone()), epoch, voting });
         }
     }
 
     /// Rule M2. `certified` is a head that some quorum of this ring has certified.
     pub(super) fn consider_departing(&mut self, step: &mut Step, certified: &Head) {
-        let without_us = !self.wants_a_seat() && certified.epoch == self.term.committee.epoch;
+        let without_us = !self.wants_a_seat() && certified.epoch == self.pbft.committee().epoch;
         let recent = step.now.time.since(certified.time) <= LEAVER_LAG && certified.handover.is_none();
         if self.membership.left || !without_us || !recent || !self.successors_are_stocked() {
             return;
@@ -133,7 +134,8 @@ impl Seat {
         self.membership =
             Membership { left: true, stopping: self.membership.stopping, ..Membership::default() };
         self.chain = Chain::new(genesis(step, &self.lineage));
-        (self.orphans, self.catch_up, self.term.kept) = (Orphans::default(), CatchUp::default(), None);
+        (self.orphans, self.catch_up) = (Orphans::default(), CatchUp::default());
+        self.pbft.on_blocks_deleted();
         // Every server goes on holding the catalog, as its tree follows it.
         if self.ring() != RingId::CATALOG {
             step.out.push(Action::Write(Write::Abandon(self.ring())));
@@ -144,11 +146,11 @@ impl Seat {
 
     /// Rule M3.
     fn successors_are_stocked(&self) -> bool {
-        let committee = &self.term.committee;
+        let committee = self.pbft.committee();
         let sat_in =
             |epoch: &Epoch| self.lineage.committee_at(*epoch).is_some_and(|it| it.member(self.me).is_ok());
         let Some(last) = (0..committee.epoch.0).map(Epoch).rfind(sat_in) else { return true };
-        committee.servers().filter(|server| self.peers.stocked(*server) > Some(last)).count()
+        committee.servers().filter(|server| self.pacemaker.peers().stocked(*server) > Some(last)).count()
             >= committee.quorum()
     }
 
@@ -164,8 +166,7 @@ impl Seat {
 
     /// Whether the ring would stall if we stopped now: we lead it, or its members are not all in one view yet.
     pub fn is_needed(&self, step: &Step) -> bool {
-        let has_strays = !self.strays_now(step).is_empty();
-        self.may_vote(step)
-            && (self.term.leader() == self.me || self.term.promise.tip.is_none() || has_strays)
+        let has_strays = !self.pacemaker.strays(&self.pacemaker_ctx(step)).is_empty();
+        self.may_vote(step) && (self.pbft.leader() == self.me || self.pbft.is_changing_view() || has_strays)
     }
 }

@@ -1,8 +1,9 @@
 //! One server's seat in one ring.
 //!
-//! The state is here, and the rules are in the files beside this one. The chain of blocks, the waiting
-//! requests and the bench outlive an epoch. The [`Term`] does not.
+//! The seat connects [`crate::pbft`], the [`crate::pacemaker`], the blocks and the pool. `agree` carries out what the
+//! first two return. All but PBFT's state outlives an epoch.
 
+mod agree;
 mod catch_up;
 mod certify;
 mod evidence;
@@ -13,56 +14,30 @@ mod obey;
 mod propose;
 mod rejoin;
 mod renewal;
-mod rota;
 mod split;
-mod strays;
-mod view_change;
-mod vote;
-mod watch;
-
-mod bench;
-mod chain;
-mod crowd;
-mod flight;
-mod orphans;
-mod patience;
-mod peers;
-mod pool;
-mod tally;
-mod waiters;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use keel_machine::{Action, Instant, Peer, Snapshot, Ticket};
-use keel_proof::{Claim, Committee, Epoch, Hash, Height, Invalid, Lineage, Position, Quorum, RingId, Seal};
-use keel_proof::{Evidence, ServerId, Verified, View};
+use keel_proof::{Claim, Committee, Epoch, Evidence, Hash, Invalid, Lineage, RingId, ServerId, Verified};
 use keel_rules::{Executed, Rules};
-use keel_wire::ring::{Progress, ToMember, ToRing, Vote};
+use keel_wire::ring::{Progress, ToMember, ToRing};
 use keel_wire::{Message, Tag};
 
-use self::bench::Bench;
 use self::catch_up::CatchUp;
-use self::chain::Chain;
-use self::crowd::Crowd;
 use self::membership::Membership;
 pub(crate) use self::obey::{Opens, check_order};
-use self::orphans::Orphans;
-use self::peers::Peers;
-use self::pool::Pool;
 use self::propose::Lead;
 use self::rejoin::Rejoin;
 pub(crate) use self::split::Bequest;
-use self::strays::Strays;
-use self::tally::Tally;
-use self::view_change::Changes;
-use self::waiters::Waiters;
-use self::watch::Watch;
-use crate::record::{Promise, SeatRecord, Tip};
+use crate::blocks::Chain;
+use crate::blocks::orphans::{Origin, Orphans};
+use crate::pacemaker::Pacemaker;
+use crate::pbft::Pbft;
+use crate::pool::Pool;
+use crate::pool::waiters::Waiters;
 use crate::step::Step;
-
-/// A leader has at most this many blocks in flight, and members look twice as far ahead.
-const WINDOW: u64 = 256;
 
 /// Messages kept from each member that entered the next epoch a moment before we did.
 const EARLY_MESSAGES: usize = 16;
@@ -71,81 +46,29 @@ const EARLY_MESSAGE_BYTES: usize = 256 * 1024;
 pub(crate) struct Seat {
     me: ServerId,
     lineage: Lineage,
-    term: Term,
+    /// For the newest epoch that we know of.
+    pbft: Pbft,
+    pacemaker: Pacemaker,
+    /// Set while we lead.
+    lead: Option<Lead>,
+    /// If so, we hold requests that no other member has seen.
+    led_last_view: bool,
     chain: Chain,
     orphans: Orphans,
     pool: Pool,
     waiters: Waiters,
-    peers: Peers,
-    watch: Watch,
-    crowd: Crowd,
-    bench: Bench,
-    strays: Strays,
     catch_up: CatchUp,
     rejoin: Rejoin,
     /// Since this process started.
     has_voted: bool,
     membership: Membership,
     evidence: BTreeMap<ServerId, Verified<Evidence>>,
-    bequests: Vec<Bequest>,
-}
-
-/// Agreement within the newest epoch that we know of.
-struct Term {
-    committee: Arc<Committee>,
-    /// The head that the epoch builds on.
-    start: Tip,
-    promise: Promise,
-    /// The highest head that we know to be prepared.
-    lock: Option<Verified<Arc<Quorum>>>,
-    /// The highest whose chain we also hold.
-    kept: Option<Verified<Arc<Quorum>>>,
-    /// The first proposal for each height in this view.
-    proposed: BTreeMap<Height, Hash>,
-    tally: Tally,
-    changes: Changes,
-    /// Set while we lead.
-    lead: Option<Lead>,
-    early: Vec<(ServerId, ToMember)>,
-    fence_sync: Ticket,
     next_hearsay: Instant,
-}
-
-impl Term {
-    fn new(committee: Arc<Committee>, start: Tip) -> Self {
-        Self {
-            promise: Promise {
-                epoch: committee.epoch,
-                view: committee.first_view,
-                tip: Some(start),
-                prepared: None,
-                fenced: false,
-            },
-            committee,
-            start,
-            lock: None,
-            proposed: BTreeMap::new(),
-            tally: Tally::default(),
-            changes: Changes::default(),
-            lead: None,
-            early: Vec::new(),
-            kept: None,
-            fence_sync: Ticket(0),
-            next_hearsay: Instant::default(),
-        }
-    }
-
-    fn view(&self) -> View {
-        self.promise.view
-    }
-
-    fn leader(&self) -> ServerId {
-        self.committee.leader(self.view()).server
-    }
-
-    fn locked_at(&self) -> Option<Position> {
-        self.lock.as_ref().map(|lock| lock.position())
-    }
+    bequests: Vec<Bequest>,
+    /// Messages of the next epoch.
+    early: Vec<(ServerId, ToMember)>,
+    /// The sync that covers our being fenced.
+    fence_sync: Ticket,
 }
 
 impl Seat {
@@ -156,23 +79,24 @@ impl Seat {
             lineage.since(Epoch(0)).last().map_or(&genesis.head, |succession| succession.last_head());
         let mut seat = Self {
             me: step.context.me,
-            term: Term::new(committee, last_head.into()),
+            pbft: Pbft::new(step.context.me, Arc::clone(&committee), last_head.into()),
+            pacemaker: Pacemaker::new(step.instant(), step.context.me, committee),
+            lead: None,
+            led_last_view: false,
             chain: Chain::new(genesis),
             lineage,
             orphans: Orphans::default(),
             pool: Pool::default(),
             waiters: Waiters::default(),
-            peers: Peers::default(),
-            watch: Watch::new(step.instant()),
-            crowd: Crowd::default(),
-            bench: Bench::default(),
-            strays: Strays::default(),
             catch_up: CatchUp::default(),
             rejoin: Rejoin::new(step),
             has_voted: false,
             membership: Membership::default(),
             evidence: BTreeMap::new(),
+            next_hearsay: Instant::default(),
             bequests: Vec::new(),
+            early: Vec::new(),
+            fence_sync: Ticket(0),
         };
         if let Some(snapshot) = snapshot {
             seat.chain.jump_to(snapshot);
@@ -195,7 +119,7 @@ impl Seat {
         epoch: Epoch,
         message: ToMember,
     ) -> Result<(), Invalid> {
-        let current = self.term.committee.epoch;
+        let current = self.pbft.committee().epoch;
         match message {
             // These carry their own proof, or ask for it, so they cross epochs.
             ToMember::Inquire { nonce } => self.on_inquire(step, from, epoch, nonce),
@@ -208,35 +132,39 @@ impl Seat {
                 self.on_forward(step, from, update, guaranteed)
             }
             ToMember::Forward { .. } => {}
-            message if epoch == current.next() && self.term.committee.member(from).is_ok() => {
+            message if epoch == current.next() && self.pbft.committee().member(from).is_ok() => {
                 self.keep_for_next_epoch(from, message)
             }
-            _ if epoch != current || self.term.committee.member(from).is_err() => {}
-            ToMember::Hearsay(votes) => self.on_hearsay(step, votes),
+            _ if epoch != current || self.pbft.committee().member(from).is_err() => {}
+            ToMember::Hearsay(votes) => self.agree(step, |pbft, ctx| pbft.on_relayed_votes(ctx, votes)),
             ToMember::Evidence(evidence) => self.on_evidence(step, *evidence)?,
-            ToMember::Propose { view, parcel } => self.on_propose(from, view, parcel)?,
-            ToMember::Vote(vote) => self.on_vote(step, from, vote),
-            ToMember::Complain(view) => self.on_complaint(step, from, view),
-            ToMember::ViewChange { signed, lock } => self.on_view_change(step, from, signed, lock)?,
-            ToMember::NewView(new_view) => self.on_new_view(step, from, new_view)?,
+            ToMember::Propose { view, parcel } => {
+                if self.agree(step, |pbft, ctx| pbft.on_proposal(ctx, from, view, &parcel.block))? {
+                    self.receive(parcel.block.head.hash(), parcel, Origin::Proposed);
+                }
+            }
+            ToMember::Vote(vote) => self.agree(step, |pbft, ctx| pbft.on_vote(ctx, from, vote)),
+            ToMember::Complain(view) => {
+                self.pace(step, |pacemaker, ctx| pacemaker.on_complaint(ctx, from, view))
+            }
+            ToMember::ViewChange { signed, lock } => {
+                let view = signed.view;
+                self.agree(step, |pbft, ctx| pbft.on_view_change(ctx, from, signed, lock))?;
+                self.pace(step, |pacemaker, ctx| pacemaker.on_member_entered(ctx, from, view));
+            }
+            ToMember::NewView(new_view) => {
+                if self.agree(step, |pbft, ctx| pbft.on_new_view(ctx, from, new_view))? {
+                    self.fetch_base(step);
+                }
+            }
         }
         Ok(())
     }
 
     fn keep_for_next_epoch(&mut self, from: ServerId, message: ToMember) {
         let small = borsh::object_length(&message).is_ok_and(|bytes| bytes <= EARLY_MESSAGE_BYTES);
-        if small && self.term.early.iter().filter(|(sender, _)| *sender == from).count() < EARLY_MESSAGES {
-            self.term.early.push((from, message));
-        }
-    }
-
-    /// One of our own votes or view changes is synced and signed.
-    pub fn on_sealed(&mut self, step: &mut Step, epoch: Epoch, claim: Claim, seal: Seal) {
-        match claim {
-            _ if epoch != self.term.committee.epoch => {}
-            Claim::Vote(phase, ballot) => self.cast(step, Vote { phase, ballot, seal }),
-            Claim::ViewChange { view, lock } => self.announce_view_change(step, view, lock, seal),
-            claim => unreachable!("{claim:?} is not for the members"),
+        if small && self.early.iter().filter(|(sender, _)| *sender == from).count() < EARLY_MESSAGES {
+            self.early.push((from, message));
         }
     }
 
@@ -244,7 +172,7 @@ impl Seat {
     pub fn attest(&self, step: &mut Step, to: Peer, nonce: Hash) {
         self.vouch(
             step,
-            Claim::Fresh { nonce, position: self.term.locked_at().unwrap_or_default() },
+            Claim::Fresh { nonce, position: self.pbft.locked_at().unwrap_or_default() },
             to,
             Tag(0),
         );
@@ -252,21 +180,21 @@ impl Seat {
 
     pub fn vouch(&self, step: &mut Step, claim: Claim, to: Peer, tag: Tag) {
         if self.may_vote(step) {
-            step.sealer.at_once(step.now.instant, self.term.committee.statement(claim), to, tag);
+            step.sealer.at_once(step.now.instant, self.pbft.committee().statement(claim), to, tag);
         }
     }
 
     pub fn poll(&mut self, step: &mut Step) {
         self.execute_ready(step);
         self.propose(step);
-        if self.watch.next_look.take_if(|due| *due <= step.instant()).is_some() && self.may_vote(step) {
-            self.tick_watch(step, false);
+        if self.pacemaker.next_look().is_some_and(|due| due <= step.instant()) {
+            self.check_leader(step, false);
         }
     }
 
     pub fn deadline(&self) -> Option<Instant> {
         let at_once = self.has_blocks_to_execute().then(Instant::default);
-        at_once.or_else(|| self.next_proposal().into_iter().chain(self.watch.next_look).min())
+        at_once.or_else(|| self.next_proposal().into_iter().chain(self.pacemaker.next_look()).min())
     }
 
     pub fn has_blocks_to_execute(&self) -> bool {
@@ -282,39 +210,40 @@ impl Seat {
         self.tick_evidence(step);
         if self.may_vote(step) {
             self.tick_renewal(step);
-            self.tick_view_change(step);
-            self.tick_watch(step, stalled);
         }
+        self.agree(step, |pbft, ctx| pbft.continue_view_change(ctx));
+        self.check_leader(step, stalled);
     }
 
     pub fn progress(&self, step: &Step) -> Progress {
         Progress {
             ring: self.ring(),
-            epoch: self.term.committee.epoch,
-            view: self.term.view(),
+            epoch: self.pbft.committee().epoch,
+            view: self.pbft.view(),
             certified: self.chain.height(),
             fit: self.may_vote(step) && !self.catch_up.is_copying() && !self.membership.stopping,
-            busy: self.crowd.has_queued_lately(step.instant()),
+            busy: self.pacemaker.has_queued_lately(step.instant()),
             stocked: self.membership.stocktaking.filter(|found| found.lacking == 0).map(|found| found.epoch),
         }
     }
 
     pub fn ring(&self) -> RingId {
-        self.term.committee.ring
+        self.pbft.committee().ring
     }
 
     pub fn is_member(&self) -> bool {
-        self.term.committee.member(self.me).is_ok()
+        self.pbft.committee().member(self.me).is_ok()
     }
 
     pub fn others(&self) -> impl Iterator<Item = ServerId> + '_ {
-        self.term.committee.servers().filter(|server| *server != self.me)
+        self.pbft.committee().servers().filter(|server| *server != self.me)
     }
 
     /// Who gets our pulses: the other members, and servers that have lately asked where the ring stands.
     pub fn audience(&self, now: Instant) -> impl Iterator<Item = ServerId> + '_ {
-        self.others()
-            .chain(self.peers.guests(now).filter(|guest| self.term.committee.member(*guest).is_err()))
+        self.others().chain(
+            self.pacemaker.peers().guests(now).filter(|guest| self.pbft.committee().member(*guest).is_err()),
+        )
     }
 
     /// The final state, unless there is none yet or it is damaged.
@@ -324,15 +253,11 @@ impl Seat {
     }
 
     fn rules(&self, step: &Step) -> Rules {
-        rules(step, &self.term.committee)
-    }
-
-    fn log_promise(&self, step: &mut Step) {
-        step.log(self.ring(), SeatRecord::Promise(self.term.promise));
+        rules(step, self.pbft.committee())
     }
 
     fn envelope(&self, message: ToMember) -> Message {
-        Message::Ring(ToRing::Member { ring: self.ring(), epoch: self.term.committee.epoch, message })
+        Message::Ring(ToRing::Member { ring: self.ring(), epoch: self.pbft.committee().epoch, message })
     }
 
     fn send(&self, step: &mut Step, to: ServerId, message: ToMember) {

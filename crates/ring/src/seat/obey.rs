@@ -47,17 +47,17 @@ impl Seat {
         let Instruction { mandate, successions, prepared, .. } = instruction;
         let (verifier, directory) = (&step.context.verifier, &step.context.directory);
         // The ring may have heard of new administrators before the directory has.
-        let known = self.term.committee.appointment;
+        let known = self.pbft.committee().appointment;
         let command = verifier.mandate(directory.cluster, known, &mandate)?.into_inner().clone();
         self.follow(step, &successions)?;
         match command {
             Command::Seat(seating) if seating.joiners().any(|joiner| joiner.server == self.me) => {
-                if seating.applies_to(&self.term.committee, step.now.time) {
+                if seating.applies_to(self.pbft.committee(), step.now.time) {
                     self.begin_joining(step, mandate);
                 }
             }
             Command::Split(split) if split.ring == self.ring() => {
-                if self.is_member() && split.applies_to(&self.term.committee, step.now.time) {
+                if self.is_member() && split.applies_to(self.pbft.committee(), step.now.time) {
                     self.ask_for_epoch(step, Op::Split(Box::new(mandate)));
                 }
             }
@@ -72,27 +72,25 @@ impl Seat {
     /// lost with the others, and must not keep it from the head that the administrators have chosen.
     fn seek(&mut self, step: &mut Step, prepared: Arc<Quorum>) -> Result<(), Invalid> {
         // The administrators do not sign `prepared`. A lock below what we have kept would hide our own commit votes.
-        let is_due = Some(prepared.position()) >= self.term.kept.as_ref().map(|kept| kept.position());
-        if self.term.promise.fenced && prepared.head.epoch == self.term.committee.epoch && is_due {
-            let prepared = step.context.verifier.quorum(&self.term.committee, prepared)?;
+        let is_due = Some(prepared.position()) >= self.pbft.held_lock().map(|kept| kept.position());
+        if self.pbft.state().fenced && prepared.head.epoch == self.pbft.committee().epoch && is_due {
+            let prepared = step.context.verifier.quorum(self.pbft.committee(), prepared)?;
             self.catch_up.give_up_above(prepared.head.height);
-            self.learn(step, &prepared);
-            self.term.lock = Some(prepared);
+            self.agree(step, |pbft, ctx| pbft.lock_for_recovery(ctx, prepared));
         }
         Ok(())
     }
 
     fn fence(&mut self, step: &mut Step, epoch: Epoch) {
-        if epoch == self.term.committee.epoch && !self.term.promise.fenced {
+        if epoch == self.pbft.committee().epoch && !self.pbft.state().fenced {
             step.rare(self.ring(), "was fenced");
-            self.term.promise.fenced = true;
-            self.log_promise(step);
-            self.term.fence_sync = step.sealer.sync_soon();
+            self.agree(step, |pbft, ctx| pbft.fence(ctx));
+            self.fence_sync = step.sealer.sync_soon();
         }
     }
 
     pub fn report(&self, step: &Step) -> SeatReport {
-        let activity = if self.term.promise.fenced && step.sealer.is_synced(self.term.fence_sync) {
+        let activity = if self.pbft.state().fenced && step.sealer.is_synced(self.fence_sync) {
             Activity::Fenced
         } else if !self.wants_a_seat() {
             Activity::Retired
@@ -111,9 +109,9 @@ impl Seat {
             voting: keys.key_in(self.ring()).unwrap_or(keys.offer(self.ring())).public(),
             successions: self.lineage.since(Epoch(0)).to_vec(),
             certificate: self.chain.certificate().cloned().map(Verified::into_inner),
-            kept: self.term.kept.clone().map(Verified::into_inner),
+            kept: self.pbft.held_lock().cloned().map(Verified::into_inner),
             evidence: self.evidence.values().cloned().map(Verified::into_inner).collect(),
-            view: self.term.view(),
+            view: self.pbft.view(),
             activity,
             stocktaking: self.membership.stocktaking,
             updates: self.membership.updates,

@@ -7,17 +7,16 @@ use std::time::Duration;
 
 use keel_machine::Instant;
 use keel_proof::map::MissingNode;
-use keel_proof::{Blob, Hash, Height, Time};
+use keel_proof::{Blob, Time};
 use keel_rules::{Draft, ENTRY_WEIGHT, Error};
 use keel_wire::ring::{Parcel, ToMember};
 
-use super::flight::Flight;
-use super::{Seat, WINDOW};
-use crate::record::Tip;
+use super::Seat;
+use crate::blocks::Tip;
+use crate::pacemaker::HEARTBEAT;
+use crate::pbft::PIPELINE_DEPTH;
+use crate::pool::window::Flight;
 use crate::step::Step;
-
-/// An idle ring certifies an empty head this often, so that readers can tell idle from stale.
-pub(super) const HEARTBEAT: Duration = Duration::from_secs(1);
 
 /// The spacing of empty blocks while the pipeline is late. They make up for any votes that were lost.
 const LATE_SPACING: Duration = Duration::from_millis(100);
@@ -35,20 +34,20 @@ pub(super) struct Lead {
 
 impl Seat {
     pub(super) fn take_the_lead(&mut self, step: &Step, base: Tip) {
-        self.term.lead = Some(Lead {
+        self.lead = Some(Lead {
             tip: base,
             last_proposal: None,
             spacing: Duration::ZERO,
             next_heartbeat: step.instant(),
-            flight: Flight::new(self.save_time(step)),
+            flight: Flight::new(self.pacemaker.save_time(&self.pacemaker_ctx(step))),
         });
     }
 
     pub(super) fn next_proposal(&self) -> Option<Instant> {
-        let lead = self.term.lead.as_ref()?;
+        let lead = self.lead.as_ref()?;
         let parent = &self.chain.executed(&lead.tip.hash)?.head;
-        let epoch_is_ending = parent.handover.is_some() && parent.epoch == self.term.committee.epoch;
-        if epoch_is_ending || lead.flight.blocks() as u64 >= WINDOW || self.catch_up.is_damaged() {
+        let epoch_is_ending = parent.handover.is_some() && parent.epoch == self.pbft.committee().epoch;
+        if epoch_is_ending || lead.flight.blocks() as u64 >= PIPELINE_DEPTH || self.catch_up.is_damaged() {
             return None;
         }
         let Some(last) = lead.last_proposal else { return Some(Instant::default()) };
@@ -67,15 +66,15 @@ impl Seat {
             return;
         }
         if !self.may_vote(step) {
-            self.term.lead = None;
+            self.lead = None;
         } else if self.propose_block(step).is_err() {
             self.on_damage(step);
         }
     }
 
     fn propose_block(&mut self, step: &mut Step) -> Result<(), MissingNode> {
-        let view = self.term.view();
-        let lead = self.term.lead.as_ref().expect("only a leader proposes");
+        let view = self.pbft.view();
+        let lead = self.lead.as_ref().expect("only a leader proposes");
         let (tip, room) = (lead.tip, lead.flight.room());
         let parent = self.chain.executed(&tip.hash).expect("a leader holds its tip");
         let mut draft =
@@ -85,14 +84,14 @@ impl Seat {
         let tip = Tip::from(&block.head);
         let parcel = Parcel { block: Arc::new(block), contents };
         self.broadcast(step, ToMember::Propose { view, parcel: parcel.clone() });
-        if let Some(lead) = &mut self.term.lead {
+        if let Some(lead) = &mut self.lead {
             lead.tip = tip;
             lead.last_proposal = Some(step.instant());
             lead.next_heartbeat = step.instant() + until_heartbeat(step.now.time);
             lead.spacing = step.pace.block_spacing();
             lead.flight.proposed(step.instant(), tip.height, weight);
         }
-        self.note_proposal(tip.height, tip.hash);
+        self.pbft.note_proposal(tip);
         self.hold(step, tip.hash, parcel, executed, false);
         Ok(())
     }
@@ -117,11 +116,6 @@ impl Seat {
             }
         }
         Ok((contents, weight))
-    }
-
-    /// Returns whether this is the view's first proposal for the height.
-    pub(super) fn note_proposal(&mut self, height: Height, hash: Hash) -> bool {
-        *self.term.proposed.entry(height).or_insert(hash) == hash
     }
 }
 

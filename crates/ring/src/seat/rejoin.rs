@@ -17,10 +17,12 @@ use keel_proof::{Seal, ServerId, View};
 use keel_wire::ring::{Standing, ToMember, Update};
 
 use super::Seat;
-use super::chain::Held;
 use super::execute::{pin, saved_inline};
+use crate::blocks::Tip;
+use crate::blocks::chain::Held;
 use crate::keyring::Keyring;
-use crate::record::{Promise, SeatRecord, Tip};
+use crate::pbft::VoteState;
+use crate::record::SeatRecord;
 use crate::step::Step;
 
 const GRACE: Duration = Duration::from_millis(700);
@@ -48,7 +50,7 @@ enum Stage {
 
 #[derive(Clone, Copy)]
 struct HighWater {
-    promise: Promise,
+    promise: VoteState,
     lock: Option<Position>,
 }
 
@@ -99,8 +101,12 @@ impl Rejoin {
 
 impl Seat {
     pub(super) fn may_vote(&self, step: &Step) -> bool {
+        self.may_sign(step) && !self.pbft.state().fenced
+    }
+
+    pub(super) fn may_sign(&self, step: &Step) -> bool {
         let able = self.rejoin.is_done() && !self.catch_up.is_damaged();
-        able && self.holds_the_rings_key(step) && !self.term.promise.fenced
+        able && self.holds_the_rings_key(step)
     }
 
     fn holds_the_rings_key(&self, step: &Step) -> bool {
@@ -121,24 +127,18 @@ impl Seat {
                 SeatRecord::Joining(mandate) => self.membership.joining = Some(*mandate),
             }
         }
-        let epoch = self.term.committee.epoch;
+        let epoch = self.pbft.committee().epoch;
         assert!(
             promised.is_none_or(|promise| promise.epoch <= epoch),
             "an epoch is logged before its promises"
         );
         if let Some(promise) = promised.filter(|promise| promise.epoch == epoch) {
-            if promise.view >= self.term.view() {
-                self.term.promise = promise;
-            }
-            self.term.promise.prepared = promise.prepared;
-            self.term.promise.fenced = promise.fenced;
-        }
-        if let Some(lock) = self.term.lock.clone() {
-            self.learn(step, &lock);
+            self.agree(step, |pbft, ctx| pbft.restore(ctx, promise));
+            self.pacemaker.on_restored(self.pbft.view(), self.pbft.is_changing_view());
         }
         if promised.is_some() {
             self.rejoin.high_water =
-                Some(HighWater { promise: self.term.promise, lock: self.term.locked_at() });
+                Some(HighWater { promise: self.pbft.state(), lock: self.pbft.locked_at() });
         }
     }
 
@@ -150,8 +150,9 @@ impl Seat {
             && saved_inline(&block, &executed).all(|(_, chunk, _)| step.context.disk.keeps(&chunk))
         {
             pin(step, &block, &executed);
+            let tip = Tip { height: block.head.height, hash };
             self.chain.hold(hash, Held::new(block, executed, None));
-            self.keep_lock();
+            self.agree(step, |pbft, ctx| pbft.on_block_held(ctx, tip));
             self.finalize_known(step);
         }
     }
@@ -169,8 +170,12 @@ impl Seat {
         let mut blocks: Vec<_> = self.chain.candidates().map(|held| Arc::clone(&held.block)).collect();
         blocks.sort_by_key(|block| block.head.height);
         self.log_lineage(step);
-        let locks =
-            self.term.kept.iter().chain(&self.term.lock).map(|lock| SeatRecord::Quorum(Arc::clone(lock)));
+        let locks = self
+            .pbft
+            .held_lock()
+            .into_iter()
+            .chain(self.pbft.lock())
+            .map(|lock| SeatRecord::Quorum(Arc::clone(lock)));
         let evidence =
             self.evidence.values().map(|proof| SeatRecord::Evidence(Box::new(proof.clone().into_inner())));
         let joining = self.membership.joining.clone().map(|mandate| SeatRecord::Joining(Box::new(mandate)));
@@ -178,7 +183,7 @@ impl Seat {
         for record in joining.into_iter().chain(blocks).chain(locks).chain(evidence) {
             step.log(self.ring(), record);
         }
-        self.log_promise(step);
+        step.log(self.ring(), SeatRecord::Promise(self.pbft.state()));
     }
 
     pub(super) fn tick_rejoin(&mut self, step: &mut Step) {
@@ -204,7 +209,7 @@ impl Seat {
         let others: Vec<_> = self.others().collect();
         let Stage::Asking { since, answered } = &mut self.rejoin.stage else { return };
         let absent: Vec<_> = others.iter().filter(|server| !answered.contains(server)).copied().collect();
-        let enough = others.len() - absent.len() >= 2 * self.term.committee.faults();
+        let enough = others.len() - absent.len() >= 2 * self.pbft.committee().faults();
         if absent.is_empty() || enough && now.since(*since.get_or_insert(now)) >= GRACE {
             self.rejoin.stage = Stage::CatchingUp(self.highest_certified());
         } else if self.rejoin.next_try <= now {
@@ -218,12 +223,11 @@ impl Seat {
     fn resume(&mut self, step: &mut Step) {
         // After a restart we cannot know what we proposed last, so we lead again only in a new view.
         let untouched = self.rejoin.high_water.is_none_or(|high| high.promise.prepared.is_none())
-            && self.term.view() == View(0)
-            && self.term.lock.is_none();
-        if let Some(tip) = self.term.promise.tip {
-            self.begin_view(step, tip, untouched && tip == Tip::from(&self.chain.last().head));
-        }
-        self.watch.started(step.instant());
+            && self.pbft.view() == View(0)
+            && self.pbft.lock().is_none();
+        let may_lead = untouched && self.pbft.state().tip == Some(Tip::from(&self.chain.last().head));
+        self.agree(step, |pbft, ctx| pbft.resume(ctx, may_lead));
+        self.pacemaker.on_caught_up(step.instant());
         self.settle_all(step);
         self.publish(step, Vec::new());
     }
@@ -278,13 +282,13 @@ impl Seat {
         step.rare(self.ring(), "asked for a new voting key");
         self.ask_for_epoch(
             step,
-            Op::Rekey { epoch: self.term.committee.epoch, voting: step.offer(self.ring()) },
+            Op::Rekey { epoch: self.pbft.committee().epoch, voting: step.offer(self.ring()) },
         );
     }
 
     pub fn sat_under_this_key(&self, step: &Step) -> bool {
         let earlier =
-            (0..self.term.committee.epoch.0).filter_map(|epoch| self.lineage.committee_at(Epoch(epoch)));
+            (0..self.pbft.committee().epoch.0).filter_map(|epoch| self.lineage.committee_at(Epoch(epoch)));
         earlier
             .filter_map(|committee| committee.member(self.me).ok())
             .any(|member| member.voting == step.sealer.keys.newest().public())
@@ -296,11 +300,11 @@ impl Seat {
             return;
         }
         let request = Request {
-            cluster: self.term.committee.cluster,
+            cluster: self.pbft.committee().cluster,
             author: step.context.identity.public(),
             expires: step.now.time + EPOCH_REQUEST_LIFETIME,
             nonce: 0,
-            key: self.term.committee.range.start.clone(),
+            key: self.pbft.committee().range.start.clone(),
             op,
         };
         let entry = Entry { signed: request.sign(&step.context.identity), receipts: Vec::new() };

@@ -13,8 +13,8 @@ use keel_proof::{Epoch, Lineage, RingId, Succession, Time};
 use keel_wire::reply::{Declined, Reply};
 
 use super::Seat;
-use super::chain::Held;
-use super::waiters::Waiter;
+use crate::blocks::chain::Held;
+use crate::pool::waiters::Waiter;
 use crate::step::Step;
 
 /// What a seat leaves for the seat of an offshoot.
@@ -53,7 +53,7 @@ impl Seat {
     pub fn introduce(&self, step: &mut Step) {
         self.log_lineage(step);
         if self.ring() != RingId::CATALOG && (self.is_member() || self.chain.certificate().is_some()) {
-            let all = Pinned::All(self.term.committee.range.clone());
+            let all = Pinned::All(self.pbft.committee().range.clone());
             step.out.push(Action::Write(Write::Pin(self.ring(), Time::default(), all)));
         }
     }
@@ -61,13 +61,12 @@ impl Seat {
     /// Begins an offshoot's first epoch, in a seat that was just opened.
     pub fn begin_offshoot(&mut self, step: &mut Step, parent: &Self, in_touch: bool) {
         self.introduce(step);
-        (self.peers, self.bench) = (parent.peers.for_offshoot(), parent.bench.clone());
+        self.pacemaker.inherit(&parent.pacemaker);
         self.membership.stopping = parent.membership.stopping;
         if in_touch {
             step.rare(self.ring(), "split off");
             self.rejoin.skip();
-
-            self.begin_view(step, self.term.start, true);
+            self.agree(step, |pbft, ctx| pbft.resume(ctx, true));
         }
         if let Some(Succession::Handover { certificate, .. }) = self.lineage.since(Epoch(0)).last() {
             self.learn_unverified(step, certificate.0.clone()).expect("a lineage is verified");
@@ -87,7 +86,7 @@ impl Seat {
     pub(super) fn send_on_the_disowned(&mut self, step: &mut Step) {
         for request in self.pool.keys() {
             let key = self.pool.get(&request).map(|pending| &pending.update.entry.signed.request.key);
-            if key.is_some_and(|key| !self.term.committee.range.contains(key)) {
+            if key.is_some_and(|key| !self.pbft.committee().range.contains(key)) {
                 self.pool.remove(&request);
                 self.waiters.take(&request).iter().for_each(|waiter| self.send_on(step, waiter));
             }

@@ -12,22 +12,21 @@ use std::time::Duration;
 use keel_machine::Instant;
 use keel_proof::Block;
 
-use super::Seat;
-use super::flight::LEAST_WINDOW;
-use crate::step::Step;
+use super::{Ctx, Pacemaker};
+use crate::pool::window::LEAST_WINDOW;
 
 /// A leader says that it is busy for this long after its queue was last long.
 const BUSY_FOR: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
-pub(super) struct Crowd {
+pub(super) struct Overload {
     /// The fewest of the newest final blocks that would fill the window.
     blocks: VecDeque<(Instant, usize)>,
     weight: usize,
     busy_until: Instant,
 }
 
-impl Crowd {
+impl Overload {
     pub fn count(&mut self, now: Instant, block: &Block) {
         let weight: usize = block.batch.entries.iter().map(keel_rules::weight).sum();
         self.blocks.extend((weight > 0).then_some((now, weight)));
@@ -53,18 +52,29 @@ impl Crowd {
     }
 }
 
-impl Seat {
-    pub(super) fn is_crowded(&self, step: &Step) -> bool {
-        let now = step.instant();
-        step.drag.is_strained(now) || self.crowd.filled_a_window(now, self.bound(step) * 3 / 2)
+impl Pacemaker {
+    pub fn on_final_block(&mut self, now: Instant, block: &Block) {
+        self.overload.count(now, block);
     }
 
-    pub(super) fn is_overloaded(&self, step: &Step) -> bool {
-        self.peers.says_busy(self.term.leader()) && self.is_crowded(step)
+    pub fn on_long_queue(&mut self, now: Instant) {
+        self.overload.queued(now);
     }
 
-    pub(super) fn turns_copies_away(&self, step: &Step) -> bool {
-        let is_witness = self.term.committee.leader(self.term.view().next()).server == self.me;
-        !is_witness && self.is_overloaded(step)
+    pub fn has_queued_lately(&self, now: Instant) -> bool {
+        self.overload.has_queued_lately(now)
+    }
+
+    pub(super) fn is_crowded(&self, ctx: &Ctx) -> bool {
+        ctx.drag.is_strained(ctx.now) || self.overload.filled_a_window(ctx.now, self.bound(ctx) * 3 / 2)
+    }
+
+    pub(super) fn is_overloaded(&self, ctx: &Ctx) -> bool {
+        self.peers.says_busy(self.leader()) && self.is_crowded(ctx)
+    }
+
+    pub fn turns_copies_away(&self, ctx: &Ctx) -> bool {
+        let is_witness = self.committee.leader(self.view.next()).server == self.me;
+        !is_witness && self.is_overloaded(ctx)
     }
 }

@@ -8,14 +8,14 @@ use keel_wire::ring::Parcel;
 /// A member that needs more than this to catch up copies a state instead.
 const ORPHAN_BYTES: usize = 64 * 1024 * 1024;
 
-pub(super) struct Orphan {
+pub(crate) struct Orphan {
     pub parcel: Parcel,
     pub origin: Origin,
     bytes: usize,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Origin {
+pub(crate) enum Origin {
     /// From the leader of its view.
     Proposed,
     /// From any peer.
@@ -25,7 +25,7 @@ pub(super) enum Origin {
 }
 
 #[derive(Default)]
-pub(super) struct Orphans {
+pub(crate) struct Orphans {
     by_hash: BTreeMap<Hash, Orphan>,
     /// (parent, child).
     by_parent: BTreeSet<(Hash, Hash)>,
@@ -35,7 +35,7 @@ pub(super) struct Orphans {
 }
 
 /// About what a parcel takes in a frame.
-pub(super) fn parcel_bytes(parcel: &Parcel) -> usize {
+pub(crate) fn parcel_bytes(parcel: &Parcel) -> usize {
     borsh::object_length(parcel).unwrap_or(usize::MAX / 2)
 }
 

@@ -10,7 +10,7 @@ use keel_wire::ring::Asker;
 const WAITERS: usize = 100_000;
 
 #[derive(Clone, Copy)]
-pub(super) struct Waiter {
+pub(crate) struct Waiter {
     pub link: Link,
     pub asker: Asker,
     /// It wants our commit vote too.
@@ -18,7 +18,7 @@ pub(super) struct Waiter {
 }
 
 #[derive(Default)]
-pub(super) struct Waiters {
+pub(crate) struct Waiters {
     by_request: BTreeMap<RequestKey, Vec<Waiter>>,
     by_link: BTreeMap<Link, BTreeSet<RequestKey>>,
     count: usize,

@@ -3,11 +3,15 @@
 //! The leader takes them one user at a time, in turn, so a flood delays only its own user. The pool is
 //! bounded, and when it is under pressure those who hold most of it are turned away first.
 
+pub(crate) mod waiters;
+pub(crate) mod window;
+
 use std::collections::{BTreeMap, VecDeque};
 
 use keel_machine::{Instant, Turns};
+use keel_proof::limits::CLOCK_TOLERANCE;
 use keel_proof::{PublicKey, RequestKey, ServerId, Time};
-use keel_rules::weight;
+use keel_rules::{Rules, weight};
 use keel_wire::ring::{ToMember, Update};
 
 const POOL_BYTES: usize = 96 * 1024 * 1024;
@@ -35,13 +39,13 @@ const STRANGERS: usize = 128;
 
 /// Whose share of the ring a request uses.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum Account {
+pub(crate) enum Account {
     User(PublicKey),
     /// All who have no rights here and whose requests change nothing. Keys are free, so they have one share together.
     Strangers,
 }
 
-pub(super) struct Pending {
+pub(crate) struct Pending {
     pub update: Update,
     pub account: Account,
     pub weight: usize,
@@ -53,7 +57,7 @@ pub(super) struct Pending {
 }
 
 #[derive(Default)]
-pub(super) struct Pool {
+pub(crate) struct Pool {
     requests: BTreeMap<RequestKey, Pending>,
     /// Only these count against a share, or a user who always has a few waiting would be guaranteed none.
     guaranteed_to: BTreeMap<Account, usize>,
@@ -65,16 +69,21 @@ pub(super) struct Pool {
     queue: Turns<Account, RequestKey>,
     urgent: VecDeque<RequestKey>,
     hurried: BTreeMap<ServerId, usize>,
-    /// For the others: requests still to be forwarded, those on which the leader's clock runs, and those that
-    /// it was excused. These are kept a little longer, in case it is about to be replaced.
+    /// For the others: requests still to be forwarded, and those that the leader
+    /// was excused. These are kept a little longer, in case it is about to be replaced.
     pub to_forward: VecDeque<(Instant, RequestKey)>,
-    timed: [VecDeque<(Instant, RequestKey)>; 2],
     pub to_drop: VecDeque<(Instant, RequestKey)>,
 }
 
 impl Pending {
     pub fn forward(&self) -> ToMember {
         ToMember::Forward { update: self.update.clone(), guaranteed: self.guaranteed }
+    }
+
+    /// Whether a leader is obliged to take this request, wherever its clock stands within the tolerance.
+    pub fn is_owed(&self, rules: &Rules, time: Time) -> bool {
+        let times = [time - CLOCK_TOLERANCE * 2, time + CLOCK_TOLERANCE];
+        times.iter().all(|at| rules.admit(&self.update.entry, *at).is_ok())
     }
 
     fn bytes(&self) -> usize {
@@ -173,13 +182,6 @@ impl Pool {
         self.hurried.get(&server).is_none_or(|hurried| *hurried < HURRIED_EACH)
     }
 
-    /// When the leader's clock started on each request of this kind, oldest first.
-    pub fn timed(&mut self, guaranteed: bool) -> &mut VecDeque<(Instant, RequestKey)> {
-        let timed = &mut self.timed[usize::from(guaranteed)];
-        while timed.pop_front_if(|(_, request)| !self.requests.contains_key(request)).is_some() {}
-        timed
-    }
-
     pub fn any_queued(&self) -> bool {
         !self.queue.is_empty()
     }
@@ -209,6 +211,5 @@ impl Pool {
         self.queue = Turns::default();
         self.to_drop.clear();
         self.to_forward.clear();
-        self.timed = Default::default();
     }
 }

@@ -10,7 +10,7 @@ use std::time::Duration;
 use keel_machine::Instant;
 use keel_proof::Height;
 
-pub(super) const LEAST_WINDOW: usize = 3 * 1024 * 1024;
+pub(crate) const LEAST_WINDOW: usize = 3 * 1024 * 1024;
 const MOST_WINDOW: usize = 128 * 1024 * 1024;
 
 /// How much longer than it should a block may take before it is late.
@@ -20,13 +20,13 @@ const LATE_AFTER: Duration = Duration::from_millis(40);
 const TOLERATED: Duration = Duration::from_millis(100);
 
 /// What a full window may add to a save, on top of the drag.
-pub(super) const QUEUEING: Duration = LATE_AFTER.saturating_add(TOLERATED);
+pub(crate) const QUEUEING: Duration = LATE_AFTER.saturating_add(TOLERATED);
 
 /// The drag is mostly not one ring's doing, so to shrink for it would starve the busiest ring and cure nothing.
 /// Beyond this much, it may well be.
 const MOST_DRAG: Duration = Duration::from_millis(400);
 
-pub(super) struct Flight {
+pub(crate) struct Flight {
     blocks: VecDeque<Flown>,
     weight: usize,
     window: usize,

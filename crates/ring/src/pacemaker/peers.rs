@@ -8,7 +8,7 @@ use keel_proof::{Epoch, Height, ServerId};
 use keel_wire::ring::Progress;
 
 /// Three pulses missed, and some slack.
-pub(super) const SILENCE: Duration = Duration::from_millis(350);
+pub(crate) const SILENCE: Duration = Duration::from_millis(350);
 
 /// A member trails if its pulses take longer than this to show a height that we have reached.
 const TRAILING: Duration = Duration::from_millis(500);
@@ -17,7 +17,7 @@ const TRAILING: Duration = Duration::from_millis(500);
 const VISIT: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
-pub(super) struct Peers {
+pub(crate) struct Peers {
     heard: BTreeMap<ServerId, Heard>,
     guests: BTreeMap<ServerId, Instant>,
 }

@@ -9,16 +9,16 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use keel_machine::Snapshot;
-use keel_proof::{Block, Certificate, Hash, Height, Verified, View};
+use keel_proof::{Block, Certificate, Hash, Height, Quorum, Verified, View};
 use keel_rules::Executed;
 
-use crate::record::Tip;
+use super::Tip;
 
 /// How far a member may fall behind and still catch up by blocks.
-pub(super) const RECENT: Duration = Duration::from_secs(15);
+pub(crate) const RECENT: Duration = Duration::from_secs(15);
 
 /// Kept however old, for a member that missed the last moments before an outage.
-pub(super) const RECENT_BLOCKS: usize = 64;
+pub(crate) const RECENT_BLOCKS: usize = 64;
 
 /// Bounds the memory of a very busy ring's past.
 const RECENT_WEIGHT: usize = 128 * 1024 * 1024;
@@ -26,7 +26,7 @@ const RECENT_WEIGHT: usize = 128 * 1024 * 1024;
 /// What an entry costs in memory beyond its encoding. A block costs as much as four.
 const ENTRY_OVERHEAD: usize = 1024;
 
-pub(super) struct Held {
+pub(crate) struct Held {
     pub block: Arc<Block>,
     pub executed: Executed,
     /// The view in which we took it on no quorum's word, if we did.
@@ -42,7 +42,7 @@ impl Held {
     }
 }
 
-pub(super) struct Chain {
+pub(crate) struct Chain {
     last: Executed,
     last_hash: Hash,
     /// `None` at genesis.
@@ -91,6 +91,14 @@ impl Chain {
 
     pub fn holds(&self, hash: &Hash) -> bool {
         self.executed(hash).is_some()
+    }
+
+    /// Whether a prepared head may still matter, and is not held.
+    pub fn lacks(&self, prepared: &Quorum) -> bool {
+        let superseded = self.certificate().is_some_and(|certificate| {
+            (certificate.head.epoch, certificate.position()) >= (prepared.head.epoch, prepared.position())
+        });
+        !superseded && !self.holds(&prepared.head.hash())
     }
 
     /// A candidate, or a block of the recent past.

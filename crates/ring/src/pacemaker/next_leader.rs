@@ -1,0 +1,72 @@
+//! Which view to ask for. Leaders follow a fixed order, so to choose a leader is to skip to its next view.
+
+use std::time::Duration;
+
+use keel_proof::{ServerId, View};
+
+use super::{Ctx, Effect, Pacemaker};
+
+/// The home member must have kept up for this long before it is asked to lead again. A member that was paused
+/// says that it is fit while it is still working through what it missed.
+const HOME_PROBATION: Duration = Duration::from_secs(2);
+
+/// Any other member is preferred if it has kept up for this long.
+const STEADY: Duration = Duration::from_millis(500);
+
+/// The first ban of a leader that was down or resigned. It must show itself fit again in any case.
+pub(super) const ABSENT_BAN: Duration = Duration::from_secs(3);
+
+/// The first ban of a leader that was there and did not serve. Each try that it gets costs a few slow saves.
+pub(super) const NEGLIGENT_BAN: Duration = Duration::from_secs(55);
+
+pub(super) const LONGEST_BAN: Duration = Duration::from_secs(24 * 3600);
+
+impl Pacemaker {
+    /// The next view whose leader is fit, not banned, and keeping up. Failing that, the best there is.
+    pub(super) fn next_good_view(&self, ctx: &Ctx) -> View {
+        let flaws = |view: &View| {
+            let leader = self.committee.leader(*view).server;
+            let level_for =
+                if leader == self.me { Some(STEADY) } else { self.peers.level_for(ctx.now, leader) };
+            (level_for.is_none(), self.is_barred(ctx, leader), level_for < Some(STEADY))
+        };
+        self.coming_views().min_by_key(flaws).unwrap_or(self.view.next())
+    }
+
+    /// The home member's next view, if it is time for the home member to lead again.
+    pub(super) fn home_view(&self, ctx: &Ctx) -> Option<View> {
+        let home = self.committee.members[0].server;
+        let is_fit = home == self.me || self.peers.level_for(ctx.now, home) >= Some(HOME_PROBATION);
+        let is_settled = !self.is_changing_view && self.clocks.undisturbed_for(ctx.now) > HOME_PROBATION;
+        if !is_fit || !is_settled || self.is_barred(ctx, home) {
+            return None;
+        }
+        self.coming_views().find(|view| self.committee.leader(*view).server == home)
+    }
+
+    pub fn is_barred(&self, ctx: &Ctx, server: ServerId) -> bool {
+        self.deposed.contains(ctx.now, server) || ctx.convicted.contains(&server)
+    }
+
+    /// Bans the leader that `next` replaces, unless the ring is only going home or taking in a stray member.
+    pub(super) fn judge_outgoing_leader(&mut self, ctx: &mut Ctx, next: View) {
+        let (leader, successor) = (self.leader(), self.committee.leader(next).server);
+        let is_going_home = successor == self.committee.members[0].server && self.home_view(ctx).is_some();
+        if !self.takes_in_strays(ctx, next) && !is_going_home && ctx.is_caught_up {
+            ctx.effects.push(Effect::Rare("deposed a leader"));
+            let was_absent =
+                self.leader_resigned || leader == self.me || self.peers.fit_for(ctx.now, leader).is_none();
+            let was_negligent = !was_absent || self.leader_cheated;
+            let first_ban = if was_negligent { NEGLIGENT_BAN } else { ABSENT_BAN };
+            self.deposed.ban_doubling(ctx.now, leader, first_ban..=LONGEST_BAN);
+            self.patience.leader_failed(self.committee.faults(), was_negligent);
+        }
+        self.patience.view_changed(successor != leader);
+    }
+
+    /// One view for each member but the present leader.
+    fn coming_views(&self) -> impl Iterator<Item = View> {
+        let views = std::iter::successors(Some(self.view.next()), |view| Some(view.next()));
+        views.take(self.committee.members.len() - 1)
+    }
+}

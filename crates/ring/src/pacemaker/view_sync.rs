@@ -1,0 +1,166 @@
+//! Moving to a new view together. A complaint asks for a view, and its sender keeps voting.
+//!
+//! - V1. A member leaves its view when 2f+1 members have lately complained, and enters the highest view that f+1
+//!   of them asked for. That view lies between two honest members' wishes, so a liar cannot pick itself as leader.
+//!   A member also enters a view that f+1 have entered. Nobody moves on alone, so views never run away.
+//!
+//! A *stray* member has entered a view that the others never did: it heard enough complaints, which then lapsed. It
+//! cannot go back, so the others skip to their leader's next view. A liar can claim to be a stray, so this is done
+//! ever more rarely for each member, and never for a member that was lately caught lying.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use keel_machine::Instant;
+use keel_machine::flow::BanList;
+use keel_proof::{ServerId, View};
+
+use super::next_leader::{LONGEST_BAN, NEGLIGENT_BAN};
+use super::{Ctx, Effect, Pacemaker};
+
+const COMPLAINT_LIFE: Duration = Duration::from_millis(1500);
+
+pub(super) const COMPLAINT_SPACING: Duration = Duration::from_millis(200);
+
+/// A VIEW-CHANGE is sent again this often until the view begins.
+const VIEW_CHANGE_SPACING: Duration = Duration::from_millis(300);
+
+/// Until a member has been ahead for this long, it may only be the first into a view that all are about to enter.
+const STRAY_AFTER: Duration = Duration::from_secs(2);
+
+#[derive(Default)]
+pub(super) struct ViewSync {
+    /// The view that each member last asked for, and when.
+    complaints: BTreeMap<ServerId, (View, Instant)>,
+    /// The highest view that each member says it has entered.
+    entered: BTreeMap<ServerId, View>,
+    next_view_change: Instant,
+    /// Since when there have been strays.
+    strays_since: Option<Instant>,
+    /// An honest member can stray twice in one bad spell, so its first time earns no ban.
+    taken_in_once: BTreeSet<ServerId>,
+    taken_in: BanList,
+}
+
+impl ViewSync {
+    pub fn on_epoch(&mut self) {
+        self.complaints.clear();
+        self.entered.clear();
+    }
+
+    pub fn on_entered_view(&mut self, now: Instant, me: ServerId, view: View) {
+        self.entered.insert(me, view);
+        self.next_view_change = now + VIEW_CHANGE_SPACING;
+    }
+
+    fn entered(&self, member: ServerId) -> View {
+        self.entered.get(&member).copied().unwrap_or_default()
+    }
+
+    /// The view that this member has lately asked for.
+    fn complaint(&self, now: Instant, member: ServerId) -> View {
+        let recent = self.complaints.get(&member).filter(|(_, at)| now.since(*at) <= COMPLAINT_LIFE);
+        recent.map_or(View(0), |(view, _)| *view)
+    }
+}
+
+impl Pacemaker {
+    pub fn on_complaint(&mut self, ctx: &mut Ctx, from: ServerId, view: View) {
+        if view <= self.view {
+            return;
+        }
+        self.view_sync.complaints.insert(from, (view, ctx.now));
+        // A leader that asks for the very next view resigns. A leader that asks for the home member's does not.
+        if from == self.leader() && from != self.me && view == self.view.next() && ctx.may_vote {
+            self.leader_resigned = true;
+            self.complain(ctx, self.next_good_view(ctx));
+        }
+        self.consider_leaving(ctx);
+    }
+
+    pub fn on_member_entered(&mut self, ctx: &mut Ctx, member: ServerId, view: View) {
+        if view > self.view_sync.entered(member) {
+            self.view_sync.entered.insert(member, view);
+            self.consider_leaving(ctx);
+        }
+    }
+
+    /// Rule V1.
+    fn consider_leaving(&self, ctx: &mut Ctx) {
+        let backed_by = |count: usize, view_of: &dyn Fn(ServerId) -> View| {
+            let mut views: Vec<_> = self.committee.servers().map(view_of).collect();
+            views.sort_unstable();
+            views[views.len() - count]
+        };
+        let entered = |member| self.view_sync.entered(member);
+        let asked = |member| self.view_sync.complaint(ctx.now, member).max(entered(member));
+        let leaving = backed_by(self.committee.quorum(), &asked) > self.view;
+        let view = backed_by(self.committee.faults() + 1, if leaving { &asked } else { &entered });
+        if view > self.view {
+            ctx.effects.push(Effect::EnterView(view));
+        }
+    }
+
+    pub(super) fn complain(&mut self, ctx: &mut Ctx, view: View) {
+        let last = self.view_sync.complaints.get(&self.me);
+        if last.is_none_or(|(asked, at)| *asked <= self.view || ctx.now.since(*at) >= COMPLAINT_SPACING) {
+            ctx.effects.push(Effect::Complain(view));
+            self.on_complaint(ctx, self.me, view);
+        }
+    }
+
+    pub(super) fn is_complaining(&self, now: Instant) -> bool {
+        self.view_sync.complaint(now, self.me) > self.view
+    }
+
+    pub(super) fn repeat_view_change(&mut self, ctx: &mut Ctx) {
+        if self.is_changing_view && self.view_sync.next_view_change <= ctx.now {
+            self.view_sync.next_view_change = ctx.now + VIEW_CHANGE_SPACING;
+            ctx.effects.push(Effect::RepeatViewChange);
+        }
+    }
+
+    /// Whether too few members have entered our view for its leader to begin it.
+    pub(super) fn is_changing_view_alone(&self) -> bool {
+        let entered = self.others().filter(|member| self.view_sync.entered(*member) >= self.view);
+        self.is_changing_view && 1 + entered.count() < self.committee.quorum()
+    }
+
+    /// The view to ask for, if a stray has waited long enough. That view has the same leader as the present view.
+    pub(super) fn view_for_strays(&mut self, ctx: &Ctx) -> Option<View> {
+        let is_led = self.leader() == self.me || self.peers.fit_for(ctx.now, self.leader()).is_some();
+        if !is_led || self.is_changing_view || self.strays(ctx).is_empty() {
+            self.view_sync.strays_since = None;
+            return None;
+        }
+        let since = *self.view_sync.strays_since.get_or_insert(ctx.now);
+        (ctx.now.since(since) >= STRAY_AFTER).then(|| self.leaders_next_view())
+    }
+
+    /// Returns whether the ring enters `next` only to take in strays.
+    pub(super) fn takes_in_strays(&mut self, ctx: &Ctx, next: View) -> bool {
+        if self.view_sync.strays_since.take().is_none() || next != self.leaders_next_view() {
+            return false;
+        }
+        for stray in self.strays(ctx) {
+            if !self.view_sync.taken_in_once.insert(stray) {
+                self.view_sync.taken_in.ban_doubling(ctx.now, stray, NEGLIGENT_BAN..=LONGEST_BAN);
+            }
+        }
+        true
+    }
+
+    pub fn strays(&self, ctx: &Ctx) -> Vec<ServerId> {
+        let views = self.view.next()..=self.leaders_next_view();
+        self.others()
+            .filter(|member| views.contains(&self.view_sync.entered(*member)))
+            .filter(|member| self.peers.fit_for(ctx.now, *member).is_some())
+            .filter(|member| !ctx.liars.contains(ctx.now, *member))
+            .filter(|member| !self.view_sync.taken_in.contains(ctx.now, *member))
+            .collect()
+    }
+
+    fn leaders_next_view(&self) -> View {
+        View(self.view.0.saturating_add(self.committee.members.len() as u64))
+    }
+}
