@@ -17,6 +17,7 @@ mod haul;
 mod hello;
 mod network;
 mod outbox;
+pub mod probe;
 mod read_ahead;
 mod socket;
 mod strands;

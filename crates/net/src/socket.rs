@@ -109,12 +109,12 @@ fn enlarge(socket: &Socket) -> io::Result<()> {
 }
 
 #[cfg(target_os = "linux")]
-fn use_congestion_control(socket: &Socket, name: &str) -> io::Result<()> {
+pub(crate) fn use_congestion_control(socket: &Socket, name: &str) -> io::Result<()> {
     socket.set_tcp_congestion(name.as_bytes())
 }
 
 #[cfg(not(target_os = "linux"))]
-fn use_congestion_control(_: &Socket, _: &str) -> io::Result<()> {
+pub(crate) fn use_congestion_control(_: &Socket, _: &str) -> io::Result<()> {
     Err(io::ErrorKind::Unsupported.into())
 }
 

@@ -9,6 +9,7 @@ mod folders;
 mod harness;
 mod hostile_clients;
 mod large_files;
+mod links;
 mod lost_keys;
 mod operations;
 mod projects;

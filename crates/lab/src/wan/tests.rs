@@ -5,6 +5,7 @@ use std::net::{Shutdown, TcpListener, TcpStream, UdpSocket};
 use std::thread;
 use std::time::{Duration, Instant};
 
+use keel_net::probe;
 use rand::{Rng as _, SeedableRng};
 
 use super::*;
@@ -86,6 +87,16 @@ fn tcp_gets_no_more_than_a_links_rate_and_overflows_a_short_queue() {
     assert!(transfer(&hosts, A, PRIMARY_AT_A, 1_000_000) >= Duration::from_millis(500));
     let link = carried(&shaper, Link::ToPrimary(0));
     assert!(link.dropped > 0 && link.lost == 0, "{link:?}");
+}
+
+#[test]
+fn a_probe_finds_the_loss_that_the_shaper_makes() {
+    let Some((hosts, shaper)) = shaped("network.loss_percent = 10") else { return };
+    let address = format!("{}:7", B.address());
+    hosts[&B].inside(|| Ok(probe::Responder::bind(&address)?)).unwrap().start();
+    let loss = hosts[&A].inside(|| Ok(probe::loss(&address, 1000, Duration::from_millis(200))?)).unwrap();
+    assert!(loss.shares().unwrap().iter().all(|share| (0.05..0.15).contains(share)), "{loss:?}");
+    assert_eq!(carried(&shaper, Link::FromSite(0)).packets, loss.sent);
 }
 
 #[test]

@@ -17,7 +17,7 @@ use keel_wire::admin::Space;
 use serde_json::json;
 
 use super::status::{FULL_PERCENT, NEEDS_ATTENTION};
-use super::words;
+use super::{link, words};
 use crate::commands::user::Options;
 use crate::commands::user::desk::Desk;
 
@@ -29,11 +29,21 @@ const SYNCS: usize = 9;
 const SLOW_NETWORK: Duration = Duration::from_millis(30);
 const SLOW_SYNC: Duration = Duration::from_millis(20);
 
-/// Check clocks, disks, ports and round trips, from this machine.
+/// Check clocks, disks, ports and round trips from this machine, or measure its link to another site.
 #[derive(clap::Args)]
 pub struct Args {
     /// On a server: its folder, whose config and disk are checked too. No profile is needed then.
+    #[arg(group = "subject")]
     folder: Option<PathBuf>,
+    /// Be the far end for --link, for ten minutes. Open the port for TCP and UDP.
+    #[arg(long, value_name = "ADDRESS:PORT", group = "subject")]
+    listen: Option<String>,
+    /// Measure loss and bandwidth to a machine that runs --listen. It fills the link while it lasts.
+    #[arg(long, value_name = "HOST:PORT", group = "subject")]
+    link: Option<String>,
+    /// How long each of the four measurements of --link lasts.
+    #[arg(long, value_name = "TIME", default_value = "5s", requires = "link")]
+    each: humantime::Duration,
 }
 
 struct Check {
@@ -43,6 +53,12 @@ struct Check {
 }
 
 pub async fn run(args: &Args, options: &Options) -> Result<ExitCode> {
+    if let Some(address) = &args.listen {
+        return link::listen(address).await;
+    }
+    if let Some(address) = &args.link {
+        return link::measure(address, args.each.into(), options.json).await;
+    }
     let (user, mut checks) = match &args.folder {
         Some(folder) => at_server(&Folder::new(folder))?,
         None => (Desk::open(options)?.user, Vec::new()),

@@ -15,6 +15,7 @@ mod evidence;
 mod files;
 mod install;
 mod keyring;
+mod link;
 mod login;
 mod recover;
 mod seats;

@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 use anstream::println;
 use anyhow::{Context, Result};
 use keel_client::User;
+use keel_net::probe::{self, Flow};
 use keel_proof::{Condition, Key, ServerId, SiteId};
 use tokio::process::Command;
 
@@ -18,8 +19,7 @@ use crate::folder::RunFolder;
 use crate::load::new_client;
 use crate::load::roll_call::{FAREWELL, Notes};
 use crate::plan::{Plan, Project, Seat};
-use crate::wan::at_site;
-use crate::wan::plain::{self, Flow};
+use crate::wan::{at_site, plain};
 
 /// Long enough for TCP to fill a path of 150 ms, and about as long as the copy that it is set beside.
 const PLAIN_TIME: Duration = Duration::from_secs(6);
@@ -128,7 +128,7 @@ impl<'a> Trial<'a> {
             "save",
             &copied,
             &[
-                (format!("eight {} streams to {}", plain::congestion_control(), farthest.name), path),
+                (format!("eight {} streams to {}", probe::congestion_control(), farthest.name), path),
                 ("disk".into(), disk),
             ],
         );
@@ -142,7 +142,7 @@ impl<'a> Trial<'a> {
         let path = plain::rate(plan, (site, source), (8, Flow::Down), PLAIN_TIME).await?;
         self.log_in(site)?;
         let copied = copy::check(self.keel(site, &["cat", ADDRESS])?, self.megabytes).await?;
-        let streams = format!("eight {} streams from {}", plain::congestion_control(), source.name);
+        let streams = format!("eight {} streams from {}", probe::congestion_control(), source.name);
         self.print("cold read", &copied, &[(streams, path), ("disk".into(), disk)]);
 
         let placement = plan.directory.placement(SiteId(site as u16));
