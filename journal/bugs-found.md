@@ -303,6 +303,13 @@ The storms had missed all of them, since no planned attack sends just these mess
 - **Fix.** The vote must be from an epoch of the seat's own ring.
 - **Test.** Both in `crates/sim/tests/seats/lost_votes.rs`.
 
+## A member that was replaced while it was cut off never found out
+
+- **Symptom.** With real processes. It stayed in its old epoch, and `rebalance` waited for it for ever.
+- **Cause.** A member asks for news only when a pulse says that there is some, and nobody sends pulses to a former member.
+- **Fix.** A member asks each silent member where the ring stands, once a second. A move gives its order to every joiner that answers.
+- **Test.** `a_member_that_was_replaced_while_it_was_cut_off_finds_out_and_can_join_again` in `crates/sim/tests/seats/absences.rs`.
+
 ## Retired administrators could take over any ring
 
 - **Symptom.** Found by reading. With no server's help, their recovery was taken by the catalog, and so by every client.

@@ -7,6 +7,7 @@
 
 mod exhibit;
 mod line;
+mod liveness;
 mod moves;
 mod operator;
 mod plan;
@@ -21,6 +22,7 @@ use keel_proof::RingId;
 
 pub use exhibit::Exhibit;
 pub use line::{Heard, Line, Question};
+pub use liveness::{STOPPED_AFTER, Watched};
 pub use moves::{Progress, Stage};
 pub use operator::{Authority, Operator};
 pub use plan::Move;
@@ -50,7 +52,7 @@ pub enum Error {
         "ring {ring}: no answer from {silent}; bring them back, or name them with --lost if they are gone for good"
     )]
     Unaccounted { ring: RingId, silent: String },
-    #[error("ring {0}: no member that remembers its votes is left, so there is nothing to recover from")]
+    #[error("ring {0}: no member that has any of its data is left, so there is nothing to recover from")]
     NoSurvivor(RingId),
     #[error("ring {0}: a ring needs primaries at four sites, and fewer answer")]
     TooFewSites(RingId),

@@ -3,7 +3,8 @@
 //! The joiners do the work, and their sources set the pace. This only hands out the mandates, watches, and
 //! tells the catalog of each new epoch.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
+use std::mem::{Discriminant, discriminant};
 use std::time::Duration;
 
 use futures_util::future::join;
@@ -19,6 +20,9 @@ const SEARCH_PATIENCE: Duration = Duration::from_secs(120);
 
 /// A joiner that refuses its mandate is asked again for this long, since it may only be busy or behind.
 const REFUSAL_PATIENCE: Duration = Duration::from_secs(5);
+
+/// A job gives up when no joiner has made progress for this long. The joiners go on without it.
+const STALL_PATIENCE: Duration = Duration::from_secs(300);
 
 /// One joiner's, by its own word.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -63,6 +67,13 @@ impl Progress {
         let left = u128::from(self.bytes.saturating_sub(bytes)) * u128::from(millis);
         Some(Duration::from_millis(left.checked_div(bytes.into())?.try_into().ok()?))
     }
+
+    /// A joiner makes progress when it reports a milestone for the first time: a stage, or one more MiB of a copy.
+    /// A copy counts up to twice its expected size, so a liar runs out of milestones.
+    fn milestone(&self) -> (RingId, ServerId, Discriminant<Stage>, u64) {
+        let copied = if let Stage::Copying(copy) = self.stage { copy.bytes } else { 0 };
+        (self.ring, self.server, discriminant(&self.stage), copied.min(self.bytes.saturating_mul(2)) >> 20)
+    }
 }
 
 impl Survey {
@@ -87,7 +98,7 @@ impl Survey {
 }
 
 impl<L: Line> Operator<L> {
-    /// Runs until every move is done, however long that takes, and shows `progress` every joiner as it goes.
+    /// Runs until every move is done or the joiners stall, and shows `progress` every joiner as it goes.
     pub async fn carry_out(
         &self,
         authority: &dyn Authority,
@@ -116,13 +127,14 @@ impl<L: Line> Operator<L> {
     ) -> Result<(), Error> {
         let joiners = Vec::from_iter(BTreeSet::from_iter(goals.iter().flat_map(|goal| goal.joiners.clone())));
         let (mut announced, mut refused_since, mut lacking_since) = (BTreeMap::new(), BTreeMap::new(), None);
+        let (mut milestones, mut progressed) = (HashSet::new(), self.line.now());
         loop {
             let (survey, holdings) = join(self.survey(), self.holdings(&joiners)).await;
-            let (mut all, mut reached) = (Vec::new(), true);
+            let (mut all, mut unreached) = (Vec::new(), None);
             for goal @ &Goal { ring, bytes, .. } in goals {
                 // An offshoot is known only from its members, and none may have answered.
                 let Some(surveyed) = survey.rings.get(&ring) else {
-                    reached = false;
+                    unreached = Some(ring);
                     continue;
                 };
                 let progress = goal.joiners.iter().map(|&server| {
@@ -131,10 +143,13 @@ impl<L: Line> Operator<L> {
                 });
                 let progress: Vec<_> = progress.collect();
                 let urged = self.urge(goal, surveyed, &progress).await;
-                reached &= self.bear_with_refusal(urged, refused_since.entry(ring).or_default())?;
+                if !self.bear_with_refusal(urged, refused_since.entry(ring).or_default())? {
+                    unreached = Some(ring);
+                }
                 all.extend(progress);
             }
             show(&all);
+            let reached = unreached.is_none();
             // Rings that an earlier run moved are announced too. One that has not begun would refuse all reads.
             for (id, ring) in survey.rings.iter().filter(|(_, ring)| ring.has_certified()) {
                 let (epoch, catalog) = (ring.committee().epoch, &survey.rings[&RingId::CATALOG]);
@@ -146,11 +161,31 @@ impl<L: Line> Operator<L> {
             if reached && self.are_whole(&all, &mut lacking_since)? {
                 return Ok(());
             }
+            if all.iter().filter(|progress| milestones.insert(progress.milestone())).count() > 0 {
+                progressed = self.line.now();
+            } else if self.line.now().since(progressed) > STALL_PATIENCE {
+                return Err(self.stalled(&all, unreached));
+            }
             self.line.pause(POLL).await;
         }
     }
 
-    /// Hands the mandate to those who need it. Returns whether the ring saves with its new members.
+    fn stalled(&self, all: &[Progress], unreached: Option<RingId>) -> Error {
+        let mut waiting = all.iter().filter(|progress| progress.stage != Stage::Voting);
+        // A joiner that is ready waits for the other joiners of its ring.
+        let slowest = waiting.clone().find(|it| it.stage != Stage::AwaitingEpoch).or_else(|| waiting.next());
+        let Some(&Progress { ring, server, .. }) = slowest else {
+            let what = "its new members to certify a head".into();
+            return Error::Stuck { ring: unreached.unwrap_or_default(), what };
+        };
+        let (name, seconds) = (self.directory.server_name(server), STALL_PATIENCE.as_secs());
+        Error::Stuck {
+            ring,
+            what: format!("{name}, which has made no progress in {seconds} s (see `keel status`)"),
+        }
+    }
+
+    /// Hands the mandate to the joiners. Returns whether the ring saves with its new members.
     async fn urge(&self, goal: &Goal, ring: &RingSurvey, progress: &[Progress]) -> Result<bool, Error> {
         if ring.committee().servers().eq(goal.members.iter().copied()) {
             return Ok(ring.has_certified());
@@ -161,9 +196,12 @@ impl<L: Line> Operator<L> {
         if !applies && ring.has_quorum(&[]) {
             return Err(Error::Overtaken(goal.ring));
         }
-        let idle: Vec<_> = progress.iter().filter(|it| it.stage == Stage::Idle).map(|it| it.server).collect();
+        // A former member that missed its own removal does not look idle, and needs the successions as well.
+        let awake = progress.iter().filter(|it| it.stage != Stage::Silent);
+        let joiners = Vec::from_iter(awake.map(|it| it.server));
         let (mandate, successions) = (mandate.clone(), ring.successions());
-        self.instruct(&idle, &Instruction { ring: goal.ring, mandate, successions, prepared: None }).await?;
+        self.instruct(&joiners, &Instruction { ring: goal.ring, mandate, successions, prepared: None })
+            .await?;
         Ok(false)
     }
 

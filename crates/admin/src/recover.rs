@@ -6,6 +6,9 @@
 //! 3. Wait until the other survivors hold that head too, since the one that showed it may be a liar.
 //! 4. Only now sign that head, with the next members.
 //!
+//! A member that has lost its key may still hold the highest head, so it takes part in every step. But it may have
+//! forgotten a vote, so it is not counted as a signer that survives.
+//!
 //! ⚠ An epoch must have one successor, or clients would part ways for good. So a recovery that was signed
 //! before is used again, and one that goes on from a handover skips the epoch that the handover named.
 
@@ -24,7 +27,7 @@ use keel_wire::admin::{Activity, Instruction};
 
 use crate::moves::Goal;
 use crate::plan::Planner;
-use crate::{Authority, Error, Line, Operator, Progress, RingSurvey, Survey};
+use crate::{Authority, Error, Line, Operator, Progress, RingSurvey, Survey, Watched};
 
 const POLL: Duration = Duration::from_millis(200);
 
@@ -35,8 +38,10 @@ const PATIENCE: Duration = Duration::from_secs(30);
 #[derive(Clone)]
 pub struct Recovery {
     pub found: RingSurvey,
-    /// The members whose word is taken.
+    /// The members that still have their keys, and so remember their votes.
     pub survivors: Vec<ServerId>,
+    /// The members that have some of the ring's data, and no key.
+    pub keyless: Vec<ServerId>,
     pub next: Committee,
 }
 
@@ -44,31 +49,49 @@ impl Recovery {
     /// How many of the signers of any saved update are certain to be among the survivors. Nothing is lost
     /// if one of those is honest. At 0, the latest saves may have been known only to the lost members.
     pub fn witnesses(&self) -> usize {
-        self.survivors.len().saturating_sub(self.found.committee().faults())
+        let committee = self.found.committee();
+        // The fence waits for no more than a quorum.
+        self.survivors.len().min(committee.quorum()).saturating_sub(committee.faults())
+    }
+
+    /// The members that the ring's data is taken from.
+    pub fn holders(&self) -> Vec<ServerId> {
+        [&self.survivors[..], &self.keyless].concat()
     }
 
     /// The highest head found so far. Fencing may find a higher one.
-    pub fn highest(&self) -> Option<&Head> {
-        highest_kept(&self.found, &self.survivors)
-            .map(|kept| &kept.head)
-            .or(self.found.certificate().map(|it| &it.head))
+    pub fn highest(&self) -> Option<Head> {
+        let kept = highest_kept(&self.found, &self.holders()).map(|kept| kept.head.clone());
+        kept.or_else(|| self.found.certificate().map(|it| it.head.clone()))
     }
 }
 
-fn highest_kept<'a>(ring: &'a RingSurvey, among: &[ServerId]) -> Option<&'a Verified<Arc<Quorum>>> {
-    among.iter().filter_map(|server| ring.seats.get(server)?.kept.as_ref()).max_by_key(|kept| kept.position())
+/// In the newest epoch. A member that has lost its log but not its state has only a certificate to show.
+fn highest_kept(ring: &RingSurvey, among: &[ServerId]) -> Option<Verified<Arc<Quorum>>> {
+    let seats = among.iter().filter_map(|server| ring.seats.get(server));
+    let heads =
+        seats.flat_map(|seat| [seat.kept.clone(), seat.certificate.as_ref().map(|it| it.as_quorum())]);
+    heads.flatten().filter(|it| it.head.epoch == ring.committee().epoch).max_by_key(|it| it.position())
 }
 
 impl<L: Line> Operator<L> {
-    /// Plans for every ring that has no quorum without the servers in `lost`. It changes nothing.
-    pub fn plan_recovery(
+    /// Plans for every ring that certifies no new head, or that has no quorum without the servers in `lost`. It
+    /// changes nothing.
+    pub async fn plan_recovery(
         &self,
-        survey: &Survey,
+        first: &Survey,
         lost: &[ServerId],
     ) -> BTreeMap<RingId, Result<Recovery, Error>> {
-        let mut planner = Planner::new(&self.directory, survey, lost);
-        let stopped = survey.rings.iter().filter(|(_, ring)| !ring.has_quorum(lost));
-        stopped.map(|(id, ring)| (*id, self.plan_ring(&mut planner, survey, ring, lost))).collect()
+        let needs_the_lost = |ring: &RingSurvey| {
+            let committee = ring.committee();
+            let left = committee.servers().filter(|it| !lost.contains(it) && first.voting.contains_key(it));
+            committee.servers().any(|server| lost.contains(&server)) && left.count() < committee.quorum()
+        };
+        let others = first.rings.iter().filter(|(_, ring)| !needs_the_lost(ring)).map(|(id, _)| *id);
+        let Watched { survey, stopped, .. } = self.watch(first, others).await;
+        let mut planner = Planner::new(&self.directory, &survey, lost);
+        let due = survey.rings.iter().filter(|(id, ring)| stopped.contains(id) || needs_the_lost(ring));
+        due.map(|(id, ring)| (*id, self.plan_ring(&mut planner, &survey, ring, lost))).collect()
     }
 
     fn plan_ring(
@@ -79,7 +102,7 @@ impl<L: Line> Operator<L> {
         lost: &[ServerId],
     ) -> Result<Recovery, Error> {
         let old = found.committee();
-        let (ring, survivors) = (old.ring, found.survivors(lost));
+        let (ring, survivors, keyless) = (old.ring, found.survivors(lost), found.keyless(lost));
         let silent: Vec<_> = old
             .servers()
             .filter(|server| !lost.contains(server) && !survey.voting.contains_key(server))
@@ -87,11 +110,11 @@ impl<L: Line> Operator<L> {
         if survivors.len() < old.quorum() && !silent.is_empty() {
             return Err(Error::Unaccounted { ring, silent: self.directory.server_names(silent) });
         }
-        if survivors.is_empty() {
+        if survivors.is_empty() && keyless.is_empty() {
             return Err(Error::NoSurvivor(ring));
         }
         old.servers()
-            .filter(|server| !survivors.contains(server))
+            .filter(|server| !survivors.contains(server) && !keyless.contains(server))
             .for_each(|gone| planner.unseat(ring, gone));
         // With too few sites left, the ring goes on with a smaller f.
         planner.grow(ring, old.members.len());
@@ -103,7 +126,7 @@ impl<L: Line> Operator<L> {
             ..old.successor(View(0))
         };
         next.check_shape().map_err(|_| Error::TooFewSites(ring))?;
-        Ok(Recovery { found: found.clone(), survivors, next })
+        Ok(Recovery { found: found.clone(), survivors, keyless, next })
     }
 
     /// Runs until the rings save again and their new members hold all their content. One ring's failure does
@@ -145,21 +168,28 @@ impl<L: Line> Operator<L> {
 
     /// Steps 1 to 3.
     async fn choose_head(&self, plan: &Recovery, mandate: Mandate) -> Result<Head, Error> {
-        let Recovery { found, survivors, .. } = plan;
-        let Committee { ring, epoch, .. } = *found.committee();
+        let (Recovery { found, survivors, .. }, holders) = (plan, &plan.holders());
+        let committee @ &Committee { ring, epoch, .. } = found.committee();
         let mut instruction = Instruction { ring, mandate, successions: found.successions(), prepared: None };
         let is_fenced =
             |now: &RingSurvey, server| now.is(server, Activity::Fenced) && now.committee().epoch == epoch;
-        let fenced =
-            self.insist(found, survivors, &instruction, survivors.len(), "to be fenced", is_fenced).await?;
+        // 2f+1 survivors include an honest signer of every saved update, so a liar beyond those cannot hold this up.
+        let suffice = |fenced: &[ServerId]| {
+            fenced.len() == holders.len()
+                || fenced.iter().filter(|it| survivors.contains(it)).count() >= committee.quorum()
+        };
+        let what = "to be fenced (name with --lost any that is faulty)";
+        let fenced = self.insist(found, holders, &instruction, what, is_fenced, suffice).await?;
 
-        let Some(highest) = highest_kept(&fenced, survivors) else { return Ok(self.start_of_epoch(found)) };
-        instruction.prepared = Some(Arc::clone(highest));
+        let Some(highest) = highest_kept(&fenced, holders) else { return Ok(self.start_of_epoch(found)) };
+        instruction.prepared = Some(Arc::clone(&highest));
         let holds = |now: &RingSurvey, server| {
             highest_kept(now, &[server]).is_some_and(|kept| kept.position() >= highest.position())
         };
-        let needed = survivors.len().min(found.committee().faults() + 1);
-        self.insist(found, survivors, &instruction, needed, "to hold the highest head", holds).await?;
+        let sources = self.directory.server_names(holders.iter().copied().filter(|it| holds(&fenced, *it)));
+        let what = format!("to fetch the highest head from {sources} (name with --lost any that is faulty)");
+        let needed = holders.len().min(committee.faults() + 1);
+        self.insist(found, holders, &instruction, &what, holds, |done| done.len() >= needed).await?;
         Ok(highest.head.clone())
     }
 
@@ -175,31 +205,32 @@ impl<L: Line> Operator<L> {
 
         let members: Vec<_> = next.servers().collect();
         let mut told = members.clone();
-        told.extend(survivors.iter().filter(|server| !members.contains(server)));
+        told.extend(plan.holders().iter().filter(|server| !members.contains(server)));
         let follows = |now: &RingSurvey, server| {
             members.contains(&server) && now.seats.get(&server).is_some_and(|seat| seat.epoch >= next.epoch)
         };
-        self.insist(found, &told, &instruction, next.quorum(), "to enter the new epoch", follows).await?;
+        let suffice = |entered: &[ServerId]| entered.len() >= next.quorum();
+        self.insist(found, &told, &instruction, "to enter the new epoch", follows, suffice).await?;
         let joiners = next.servers().filter(|server| !survivors.contains(server)).collect();
         Ok((*last, Goal { ring: next.ring, members, joiners, bytes: found.bytes(), mandate: None }))
     }
 
-    /// Repeats an instruction until `needed` of the servers report what `wanted` looks for.
+    /// Repeats an instruction until enough of the servers report what `wanted` looks for.
     async fn insist(
         &self,
         found: &RingSurvey,
         servers: &[ServerId],
         instruction: &Instruction,
-        needed: usize,
         what: &str,
         wanted: impl Fn(&RingSurvey, ServerId) -> bool,
+        suffice: impl Fn(&[ServerId]) -> bool,
     ) -> Result<RingSurvey, Error> {
         let (started, mut reports) = (self.line.now(), BTreeMap::new());
         loop {
             reports.extend(self.instruct(servers, instruction).await?);
             let now = self.weigh(found.lineage.clone(), &reports);
-            let lagging: Vec<_> = servers.iter().copied().filter(|server| !wanted(&now, *server)).collect();
-            if servers.len() - lagging.len() >= needed {
+            let (done, lagging): (Vec<_>, Vec<_>) = servers.iter().partition(|server| wanted(&now, **server));
+            if suffice(&done) {
                 return Ok(now);
             }
             if self.line.now().since(started) > PATIENCE {

@@ -211,7 +211,17 @@ impl RingSurvey {
         members.filter(remembers).map(|member| member.server).collect()
     }
 
-    /// Whether the ring works, or will by itself, without the servers in `lost`.
+    /// The members that answered with some of the ring's data and without its key, but for those in `lost`.
+    pub fn keyless(&self, lost: &[ServerId]) -> Vec<ServerId> {
+        let survivors = self.survivors(lost);
+        let has_data = |server: &ServerId| {
+            self.seats.get(server).is_some_and(|seat| seat.certificate.is_some() || seat.kept.is_some())
+        };
+        let others = self.committee().servers().filter(|it| !lost.contains(it) && !survivors.contains(it));
+        others.filter(has_data).collect()
+    }
+
+    /// Whether 2f+1 members outside `lost` say that they can vote. Only [`Operator::watch`] shows that they do.
     pub fn has_quorum(&self, lost: &[ServerId]) -> bool {
         let unfenced = self.survivors(lost).into_iter().filter(|server| !self.is(*server, Activity::Fenced));
         unfenced.count() >= self.committee().quorum()

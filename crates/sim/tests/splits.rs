@@ -257,7 +257,7 @@ fn an_offshoot_that_never_had_a_quorum_is_recovered_from_its_parents_head() {
     lost.into_iter().for_each(|server| sim.kill(server));
     sim.reconnect();
     let job = sim.operate(async move |operator| {
-        let plans = operator.plan_recovery(&operator.survey().await, &lost);
+        let plans = operator.plan_recovery(&operator.survey().await, &lost).await;
         let plans: Vec<_> = plans.into_values().collect::<Result<_, _>>()?;
         operator.recover(&vec![key("administrator", 0)], &plans, |_| {}).await?.into_iter().collect()
     });

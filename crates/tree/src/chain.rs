@@ -159,6 +159,10 @@ impl Chain {
         {
             return Ok(if blocks.is_empty() { Pushed::OutOfReach } else { Pushed::Gap });
         }
+        // A parent leaves out the epochs that began below our height, as one does whose recovery dropped our head.
+        if skips_epochs(&self.snapshot.lineage, &push.tip) {
+            return Ok(Pushed::OutOfReach);
+        }
         let (lineage, certificate) = verify_tip(&context.verifier, &self.snapshot.lineage, push.tip)?;
         if builds_on(&blocks, &certificate.head)? != self.head().hash() {
             let elsewhere = Invalid::Malformed("pushed blocks do not follow our head");

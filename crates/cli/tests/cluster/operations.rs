@@ -130,10 +130,11 @@ fn status_health_and_metrics_follow_a_restart_and_an_outage() {
     );
 
     cluster.stop("b-1", Signal::KILL);
-    cluster.await_status(5, "NOT SAVING");
-    assert!(cluster.get("c-1", "/health").starts_with("HTTP/1.1 503"));
+    // The last head is only a moment old, and the very first status must not take that for saving.
     let status = cluster.keel("ann", &["status", "--json"]).output().unwrap();
     let status: Value = serde_json::from_slice(&status.stdout).unwrap();
+    cluster.await_status(5, "NOT SAVING");
+    assert!(cluster.get("c-1", "/health").starts_with("HTTP/1.1 503"));
     assert_eq!(
         (&status["verdict"], &status["rings"][1]["claimed"]["spare"]),
         (&"stopped".into(), &(-1).into())
@@ -160,6 +161,6 @@ fn files_of_another_format_are_refused_by_name() {
         fails(&mut cluster.keel("nobody", &["serve", "a-1"]), 1, reason);
     }
     fs::write(cluster.path("a-1/founding.keel"), roster).unwrap();
-    fs::rename(cluster.path("a-1/data/format-2"), cluster.path("a-1/data/format-99")).unwrap();
+    fs::rename(cluster.path("a-1/data/format-3"), cluster.path("a-1/data/format-99")).unwrap();
     fails(&mut cluster.keel("nobody", &["serve", "a-1"]), 1, "its data is in format 99");
 }

@@ -67,7 +67,7 @@ async fn recover(plan: &Plan, site: usize) -> Vec<String> {
     let (lost, names): (Vec<ServerId>, Vec<&str>) = lost.map(|seat| (seat.id, seat.name.as_str())).unzip();
 
     let (mut plans, mut failures) = (Vec::new(), Vec::new());
-    for planned in operator.plan_recovery(&survey, &lost).into_values() {
+    for planned in operator.plan_recovery(&survey, &lost).await.into_values() {
         planned.map_or_else(|error| failures.push(error), |plan| plans.push(plan));
     }
     let (administrators, mut recovered) = (vec![plan.setup.administrator()], Vec::new());

@@ -57,6 +57,32 @@ fn no_seat_is_taken_until_the_joiner_has_the_large_content() {
 }
 
 #[test]
+fn a_move_finishes_while_f_members_are_silent() {
+    for (faults, silent) in [(1, servers([1])), (2, servers([0, 1]))] {
+        let mut sim = cluster(faults, [3]);
+        keep_saving(&mut sim, &[100, LARGE], |sim| sim.now() > secs(20));
+        silent.iter().for_each(|server| sim.pause(*server));
+        replace(&mut sim, servers([3]));
+        assert!(sim.members(RING).contains(&sim.shape.spare(0)) && sim.holds_all(sim.shape.spare(0)));
+        save(&mut sim, 2, 100);
+    }
+}
+
+#[test]
+fn a_move_whose_joiner_falls_silent_gives_up_and_names_it() {
+    let mut sim = cluster(1, [2]);
+    let joiner = sim.shape.spare(0);
+    let job = begin_replacing(&mut sim, servers([2]));
+    sim.lose(move |_, to, message| {
+        to == Node::Server(joiner) && matches!(message, Message::Ring(ToRing::Member { .. }))
+    });
+    sim.run_for(secs(3));
+    sim.pause(joiner);
+    let error = sim.finish(&job, secs(320)).expect("the job ends").unwrap_err();
+    assert!(error.to_string().contains(&sim.directory.server_name(joiner)), "{error}");
+}
+
+#[test]
 fn a_drained_server_is_seated_again_only_if_no_other_can_be() {
     let mut sim = cluster(1, [1, 2, 2]);
     let (drained, [first, second]) = (ServerId(2), [1, 2].map(|nth| sim.shape.spare(nth)));

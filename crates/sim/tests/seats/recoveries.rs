@@ -1,13 +1,17 @@
 //! Recovering a ring that has lost its quorum, and what its users make of that.
 
+use std::cell::RefCell;
+use std::rc::Rc;
 use std::sync::{Arc, Mutex};
 
 use keel_admin::{Authority, Error as JobError};
 use keel_client::Error;
 use keel_client::core::Recency;
 use keel_proof::{Command, Hash, Head, Order, Phase, RingId, ServerId, VersionNumber};
-use keel_sim::{Node, Sim, key};
+use keel_sim::{Damage, Node, Sim, key};
 use keel_wire::Message;
+use keel_wire::admin::HeldRing;
+use keel_wire::reply::Reply;
 use keel_wire::ring::{ToMember, ToRing};
 
 use crate::{JOB, LARGE, RING, audit, begin_replacing, between_members, cluster};
@@ -17,7 +21,7 @@ use crate::{keep_saving, read, save, secs, servers};
 fn recover(sim: &mut Sim, lost: &[ServerId]) -> Result<Vec<Head>, JobError> {
     let lost = lost.to_vec();
     let job = sim.operate(async move |operator| {
-        let plans = operator.plan_recovery(&operator.survey().await, &lost);
+        let plans = operator.plan_recovery(&operator.survey().await, &lost).await;
         let plans: Vec<_> = plans.into_values().collect::<Result<_, _>>()?;
         operator.recover(&vec![key("administrator", 0)], &plans, |_| {}).await?.into_iter().collect()
     });
@@ -80,7 +84,8 @@ fn a_recovery_chooses_its_head_only_after_the_fence() {
     save(&mut sim, 0, 100);
     lost.iter().for_each(|server| sim.pause(*server));
     let named = lost.clone();
-    let job = sim.operate(async move |operator| operator.plan_recovery(&operator.survey().await, &named));
+    let job =
+        sim.operate(async move |operator| operator.plan_recovery(&operator.survey().await, &named).await);
     let plans = Vec::from_iter(sim.finish(&job, JOB).unwrap().into_values().map(Result::unwrap));
 
     lost.iter().for_each(|server| sim.resume(*server));
@@ -92,6 +97,149 @@ fn a_recovery_chooses_its_head_only_after_the_fence() {
     assert!(sim.finish(&job, JOB).expect("the job ends").unwrap().iter().all(Result::is_ok));
     assert_eq!(save(&mut sim, 0, 100), number.next());
     audit(&mut sim, number.next());
+}
+
+/// The liar answers the operator as an honest member would, and sends the other members nothing.
+fn stop_voting_in_secret(sim: &mut Sim, liar: ServerId) {
+    sim.lose(move |from, _, message| from == Node::Server(liar) && between_members(message).is_some());
+}
+
+#[test]
+fn a_ring_is_recovered_if_it_certifies_nothing_whatever_its_members_say() {
+    let mut sim = cluster(2, [2, 3]);
+    let (lost, liar) = (servers([2, 3]), ServerId(4));
+    let number = save(&mut sim, 0, 100);
+    lost.iter().for_each(|server| sim.cut_power(*server));
+    assert!(recover(&mut sim, &lost).unwrap().is_empty(), "five members are a quorum");
+
+    stop_voting_in_secret(&mut sim, liar);
+    let heads = recover(&mut sim, &lost).unwrap();
+    assert_eq!(Vec::from_iter(heads.iter().map(|head| head.ring)), [RING]);
+    assert_eq!(save(&mut sim, 0, 100), number.next());
+    audit(&mut sim, number.next());
+}
+
+/// The commit votes for the last heads reach only the liar, which hides from the operator's first survey.
+#[test]
+fn a_certificate_that_a_liar_has_held_back_does_not_show_that_a_ring_saves() {
+    let mut sim = cluster(1, []);
+    let liar = Node::Server(ServerId(3));
+    save(&mut sim, 0, 100);
+    sim.lose(move |_, to, message| to != liar && is_commit(message));
+    sim.lose(move |from, _, message| from == liar && between_members(message).is_some());
+    sim.run_for(secs(2));
+    sim.lose(|_, _, message| between_members(message).is_some());
+    sim.run_for(secs(1));
+    assert!(sim.final_position(ServerId(3), RING) > sim.final_position(ServerId(0), RING));
+
+    let mut surveys = 0;
+    sim.lose(move |_, to, message| {
+        let is_survey = to == liar && matches!(message, Message::Ring(ToRing::Survey(_)));
+        surveys += u32::from(is_survey);
+        is_survey && surveys == 1
+    });
+    let job = sim.operate(async |operator| operator.watch(&operator.survey().await, [RING]).await.stopped);
+    assert_eq!(sim.finish(&job, JOB).unwrap(), [RING].into());
+}
+
+#[test]
+fn a_liar_that_is_not_needed_for_the_fence_cannot_hold_up_a_recovery() {
+    let mut sim = cluster(1, []);
+    let (number, liar) = (save(&mut sim, 0, 100), Node::Server(ServerId(3)));
+    sim.lose(|_, _, message| between_members(message).is_some());
+    let job = sim.operate(async |operator| operator.plan_recovery(&operator.survey().await, &[]).await);
+    let plans = Vec::from_iter(sim.finish(&job, JOB).unwrap().into_values().map(Result::unwrap));
+    sim.reconnect();
+    sim.lose(move |_, to, message| to == liar && matches!(message, Message::Ring(ToRing::Obey(..))));
+    let job = sim.operate(async move |operator| {
+        operator.recover(&vec![key("administrator", 0)], &plans, |_| {}).await
+    });
+    assert!(matches!(sim.finish(&job, JOB).expect("the job ends").unwrap()[..], [Ok(_)]));
+    assert_eq!(save(&mut sim, 0, 100), number.next());
+}
+
+/// Two members with one key make no ring, so the liar would stop the recovery.
+#[test]
+fn a_server_that_offers_anothers_key_gets_no_seat_in_a_recovery() {
+    let mut sim = cluster(1, [1, 1, 2]);
+    let (lost, liar) = (servers([1, 2]), sim.shape.spare(0));
+    save(&mut sim, 0, 100);
+    lost.iter().for_each(|server| sim.cut_power(*server));
+    let (asked, copied) = (Rc::new(RefCell::new(Vec::new())), Rc::new(RefCell::new(None)));
+    let (noted, kept) = (Rc::clone(&asked), Rc::clone(&copied));
+    sim.lose(move |from, to, message| match message {
+        Message::Ring(ToRing::Survey(tag)) if to == Node::Server(liar) => {
+            noted.borrow_mut().push((from, *tag));
+            true
+        }
+        Message::Reply(_, report @ Reply::Report(_)) if from == Node::Server(ServerId(0)) => {
+            kept.replace(Some(report.clone()));
+            false
+        }
+        _ => false,
+    });
+    let job =
+        sim.operate(async move |operator| operator.plan_recovery(&operator.survey().await, &lost).await);
+    let plans = loop {
+        assert!(sim.now() < JOB);
+        if let Some(report) = copied.borrow().clone().filter(|_| !asked.borrow().is_empty()) {
+            let (to, tag) = asked.borrow_mut().remove(0);
+            sim.forge(liar, to, Message::Reply(tag, report));
+        }
+        if let Some(plans) = sim.finish(&job, secs(1) / 20) {
+            break plans;
+        }
+    };
+    assert!(
+        plans.len() == 2
+            && plans.values().all(|plan| plan.as_ref().is_ok_and(|it| it.next.member(liar).is_err()))
+    );
+}
+
+/// Two members come back from backups, and learn that they have lost votes. Then the other two are lost.
+#[test]
+fn a_recovery_takes_the_data_of_members_that_have_their_logs_and_no_keys() {
+    let mut sim = cluster(1, [0, 1]);
+    let (lost, restored) = (servers([0, 1]), servers([2, 3]));
+    let backups = Vec::from_iter(restored.iter().map(|server| sim.back_up(*server)));
+    let number = save(&mut sim, 0, 100);
+    sim.run_for(secs(1));
+    backups.iter().for_each(|backup| sim.roll_back(backup));
+    restored.iter().for_each(|server| sim.start(*server));
+    sim.run_for(secs(5));
+    assert_eq!(sim.rare["found its disk rolled back"], 4);
+    lost.iter().for_each(|server| sim.cut_power(*server));
+
+    assert_eq!(recover(&mut sim, &lost).unwrap().len(), 2);
+    assert_eq!(save(&mut sim, 0, 100), number.next());
+    audit(&mut sim, number.next());
+}
+
+#[test]
+fn a_recovery_goes_on_from_the_checkpoint_of_a_member_that_has_lost_its_log() {
+    let mut sim = cluster(1, 0..3);
+    let (lost, damaged, number) = (servers(0..3), ServerId(3), save(&mut sim, 0, 100));
+    sim.run_for(secs(25));
+    lost.iter().for_each(|server| sim.cut_power(*server));
+    // One flipped byte may fall in a part of the log that is no longer needed.
+    (0..20).for_each(|_| sim.damage(damaged, Damage::Log));
+    sim.start(damaged);
+    sim.run_for(secs(1));
+    assert_eq!(sim.rare["started without a vote log"], 1);
+    let job =
+        sim.operate(async move |operator| operator.plan_recovery(&operator.survey().await, &lost).await);
+    let plan = sim.finish(&job, JOB).unwrap().remove(&RING).unwrap().unwrap();
+    assert_eq!((plan.witnesses(), &plan.keyless[..]), (0, &[damaged][..]));
+
+    // The spares and the secondaries have followed the rings past that checkpoint, and must go back.
+    recover(&mut sim, &servers(0..3)).unwrap();
+    assert_eq!(save(&mut sim, 1, 100), number.next());
+    sim.run_for(secs(30));
+    let secondary = ServerId(4);
+    let job = sim.operate(async move |operator| operator.holdings(&[secondary]).await);
+    let (held, _) = &sim.finish(&job, JOB).unwrap()[&secondary];
+    let is_recent = |ring: &HeldRing| ring.served.is_some_and(|(_, stamp)| held.clock.since(stamp) < secs(5));
+    assert!(held.rings.len() == 2 && held.rings.iter().all(is_recent), "{held:?}");
 }
 
 /// Remembers what it signs, as an administrator's profile does.
@@ -117,7 +265,7 @@ fn a_recovery_that_is_run_again_signs_no_second_successor() {
     let begin = |sim: &mut Sim| {
         let archive = archive.clone();
         sim.operate(async move |operator| {
-            let plans = operator.plan_recovery(&operator.survey().await, &servers([1, 2]));
+            let plans = operator.plan_recovery(&operator.survey().await, &servers([1, 2])).await;
             operator.recover(&archive, &Vec::from_iter(plans.into_values().flatten()), |_| {}).await
         })
     };

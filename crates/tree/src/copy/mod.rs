@@ -134,7 +134,10 @@ impl Transfer {
         }
         silent.swap_remove(at);
         let head = &tip.certificate.head;
-        let lowest = best.as_ref().map_or(self.floor, |(_, best)| progress(&best.certificate.head));
+        // If a recovery has dropped the head that we hold, the ring's state may be an earlier one.
+        let floor = Some(self.floor).filter(|(epoch, height)| !self.lineage.has_lost(*epoch, *height));
+        let lowest =
+            best.as_ref().map_or(floor.unwrap_or_default(), |(_, best)| progress(&best.certificate.head));
         // An offer from an epoch that we know to have ended is old, not forged.
         let ended = epoch_after(head) < self.lineage.committee().epoch;
         if progress(head) < lowest

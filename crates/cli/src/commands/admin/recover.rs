@@ -2,13 +2,13 @@
 
 use anyhow::{Result, ensure};
 use keel_admin::Recovery;
-use keel_proof::{Directory, RingId};
+use keel_proof::{Directory, RingId, ServerId};
 
 use super::console::Console;
 use super::{seats, words};
 use crate::commands::user::show::date;
 
-/// Bring back the rings that have lost their quorum for good. It says what is at risk before it acts.
+/// Bring back the rings that have stopped saving for good. It says what is at risk before it acts.
 #[derive(clap::Args)]
 pub struct Args {
     /// The servers or sites that are gone for good, or are known to lie. Their word is not waited for.
@@ -21,10 +21,11 @@ pub struct Args {
 
 pub async fn run(console: &Console, args: &Args) -> Result<()> {
     let (operator, directory) = (&console.operator, console.directory());
-    let mut planned = operator.plan_recovery(&operator.survey().await, &console.servers(&args.lost)?);
+    let lost = console.servers(&args.lost)?;
+    let mut planned = operator.plan_recovery(&operator.survey().await, &lost).await;
     planned.retain(|ring, _| args.ring.is_empty() || args.ring.contains(ring));
     if planned.is_empty() {
-        say!("Every ring asked about has a quorum, so there is nothing to recover.");
+        say!("Every ring asked about has just certified a new head, so there is nothing to recover.");
         return seats::announce(console).await;
     }
     let (mut plans, stopped) = (Vec::new(), planned.len());
@@ -60,18 +61,20 @@ fn findings(directory: &Directory, plan: &Recovery) -> String {
         1 => "nothing saved is lost, unless a survivor lies".into(),
         many => format!("nothing saved is lost, unless {many} of the survivors lie"),
     };
+    let why = match plan.survivors.len() {
+        few if few < old.quorum() => format!("has {few} of the {} members it needs", old.quorum()),
+        enough => format!("certifies nothing, though {enough} members say that they can vote"),
+    };
+    let missing = Vec::from_iter(old.servers().filter(|server| !plan.holders().contains(server)));
+    let names = |servers: &[ServerId]| match servers {
+        [] => "none".into(),
+        _ => directory.server_names(servers.iter().copied()),
+    };
     let mut lines = vec![
-        format!(
-            "{} has {} of the {} members it needs.",
-            words::ring(directory, old.ring),
-            plan.survivors.len(),
-            old.quorum()
-        ),
-        format!("  survivors  {}", directory.server_names(plan.survivors.iter().copied())),
-        format!(
-            "  missing    {}",
-            directory.server_names(old.servers().filter(|it| !plan.survivors.contains(it)))
-        ),
+        format!("{} {why}.", words::ring(directory, old.ring)),
+        format!("  survivors  {}", names(&plan.survivors)),
+        format!("  no key     {}", names(&plan.keyless)),
+        format!("  missing    {}", names(&missing)),
         format!("  found      {}", head.unwrap_or("nothing was ever saved".into())),
         format!("  at risk    {risk}"),
         format!("  next       {}", directory.server_names(next.servers())),

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use keel_admin::{Operator, Progress, Remote, RingSurvey, Stage, Survey};
+use keel_admin::{Operator, Progress, Remote, RingSurvey, STOPPED_AFTER, Stage, Survey, Watched};
 use keel_proof::{RingId, Role, Server, ServerId, Time};
 use keel_wire::admin::{Activity, Doubt, Holdings};
 use serde::Serialize;
@@ -39,6 +39,8 @@ pub struct Ring {
     pub faults: usize,
     pub epoch: u64,
     pub members: Vec<String>,
+    /// Whether it certified a new head while we watched.
+    pub saving: bool,
     /// These three are of the newest certificate that any member showed.
     pub height: Option<u64>,
     pub age_s: Option<f64>,
@@ -91,15 +93,18 @@ struct Judge<'a> {
 impl Status {
     pub fn of(
         operator: &Operator<Remote>,
-        survey: &Survey,
+        &Watched { ref survey, asked, ref stopped }: &Watched,
         holdings: &AllHoldings,
-        asked: Time,
         full_percent: u64,
     ) -> Self {
         let directory = operator.directory();
         let mut judge = Judge { operator, survey, holdings, asked, full_percent, findings: Vec::new() };
         let servers = directory.servers.values().map(|server| judge.server(server)).collect();
-        let rings = survey.rings.values().map(|ring| judge.ring(ring)).collect();
+        let rings = survey
+            .rings
+            .values()
+            .map(|ring| judge.ring(ring, !stopped.contains(&ring.committee().ring)))
+            .collect();
         let mut findings = judge.findings;
         findings.sort_by_key(|finding| std::cmp::Reverse(finding.severity));
         let verdict = findings.first().map_or(Severity::Fine, |finding| finding.severity);
@@ -151,12 +156,12 @@ impl Judge<'_> {
         }
     }
 
-    fn ring(&mut self, ring: &RingSurvey) -> Ring {
+    fn ring(&mut self, ring: &RingSurvey, saving: bool) -> Ring {
         let (directory, committee) = (self.operator.directory(), ring.committee());
         let age = ring.certificate().map(|certificate| self.asked.since(certificate.head.time));
-        if age.is_none_or(|age| age > STALE) {
+        if !saving {
             let text = format!(
-                "no head was certified in the last {STALE:?}: nothing is being saved; see docs/runbook.md"
+                "no head was certified in the last {STOPPED_AFTER:?}: nothing is being saved; see docs/runbook.md"
             );
             self.find(Severity::Stopped, true, Some(committee.ring), text);
         }
@@ -180,6 +185,7 @@ impl Judge<'_> {
             faults: committee.faults(),
             epoch: committee.epoch.0,
             members: committee.servers().map(|server| directory.server_name(server)).collect(),
+            saving,
             height: ring.certificate().map(|certificate| certificate.head.height.0),
             age_s: age.map(|age| age.as_secs_f64()),
             leader: certificate.map(|it| directory.server_name(committee.leader(it.view).server)),

@@ -7,7 +7,6 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 use anyhow::Result;
-use futures_util::future::join;
 
 use super::console::{Console, Signing};
 use crate::commands::user::Options;
@@ -51,8 +50,9 @@ pub async fn run(args: &Args, options: &Options) -> Result<ExitCode> {
 async fn look(args: &Args, options: &Options) -> Result<(Console, Status)> {
     let console = Console::open(options, &Signing::default()).await?;
     let (operator, directory) = (&console.operator, console.directory());
-    let (servers, asked) = (Vec::from_iter(directory.servers.keys().copied()), keel_net::now());
-    let (survey, holdings) = join(operator.survey(), operator.holdings(&servers)).await;
-    let status = Status::of(operator, &survey, &holdings, asked, args.full);
+    let servers = Vec::from_iter(directory.servers.keys().copied());
+    let first = operator.survey().await;
+    let watched = operator.watch(&first, first.rings.keys().copied()).await;
+    let status = Status::of(operator, &watched, &operator.holdings(&servers).await, args.full);
     Ok((console, status))
 }

@@ -48,13 +48,13 @@ fn finding(Finding { severity, verified, text, rings }: &Finding) -> String {
 
 fn rings(all: &[Ring]) -> String {
     let mut shown: Vec<_> = all.iter().collect();
-    shown.sort_by_key(|ring| ring.claimed.spare - ring.faults as isize);
+    shown.sort_by_key(|ring| (ring.saving, ring.claimed.spare - ring.faults as isize));
     shown.truncate(RINGS);
     shown.sort_by_key(|ring| ring.ring.parse().map(|id: RingId| (id.founded(), id)).ok());
     let row = |ring: &Ring| {
-        let spare = match ring.claimed.spare {
-            ..0 => "no quorum".into(),
-            spare => format!("{spare} of {}", ring.faults),
+        let spare = match ring.saving {
+            true => format!("{} of {}", ring.claimed.spare.max(0), ring.faults),
+            false => "not saving".into(),
         };
         vec![
             ring.ring.to_string(),

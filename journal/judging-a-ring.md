@@ -1,0 +1,42 @@
+# Judging a ring by its certificates
+
+**Decided.** `keel status` and `keel admin recover` take a ring as working only if it certifies a new head while they watch, for up
+to 10 s (`admin/src/liveness.rs`). A recovery also uses members that have data and no key (`admin/src/recover.rs`). A move gives up
+when its joiners stall (`admin/src/moves.rs`). Only the chosen options were built.
+
+## The problem
+
+With real processes, a ring of seven had two members dead and one that did not vote. `recover` counted five that said they could
+vote, and answered that there was nothing to recover. `status` went by the age of the last head, so for 10 s after a quorum was lost
+it still said "saving".
+
+| a ring works if | verdict |
+|---|---|
+| 2f+1 members say so | What we had. One liar defeats it. |
+| 2f+1 members attest a fresh nonce | A liar can attest and still not vote. |
+| Its last head is recent | It trusts the operator's clock, and is wrong just after a loss. |
+| A later survey shows a higher certificate | A liar can hold a certificate back, and show it at the second survey. |
+| A later survey shows a certificate above all that was *prepared* at the first | Chosen. Honest signers had prepared whatever a liar held back. |
+
+The price is time. `status` waits for each ring's next head, which an idle ring makes every second, and 10 s if a ring has stopped.
+`recover` does not wait for a ring that has too few members without those named as lost.
+
+A liar that the quorum needs can still vote just often enough to look alive. The operator then names the dead members to `replace`,
+or the liar too to `recover`.
+
+## Members with data and no key
+
+A recovery took only members that still had the epoch's key, so it had nothing to go on when all had given theirs up. Heads are
+verified, so any member may supply the highest. Only a member with its key counts in the statement of what is at risk, because
+any other may have forgotten a vote. A member that has lost its log shows no prepared head at all, only its checkpoint's
+certificate. Without counting that, a recovery from such a member would have gone back to the start of the epoch.
+
+The test of that case found two more faults, in servers that had followed the ring past the head that the recovery chose. A new member
+refused to copy a state lower than its own, so the catalog never started. A secondary was sent blocks without the recovery that came
+before them, and took each parent in turn for a liar. Both now copy the state.
+
+## Jobs that end
+
+A move waited until every joiner said that it voted. A fixed limit will not do, since a copy can take days. So a move stops when no
+joiner has reached a new stage, or copied one more MiB, for 5 minutes. A copy counts only up to twice the ring's size, so a liar
+cannot report progress without end. A recovery's fence waits for 2f+1 members that have their keys, or for all if there are fewer.
