@@ -113,7 +113,9 @@ impl Error {
             | Self::Refused(Refusal::NoProject | Refusal::NoUpload) => Class::NotFound,
             Self::Conflict { .. }
             | Self::NameTaken(_)
-            | Self::Refused(Refusal::Outdated | Refusal::NotEmpty | Refusal::Cancelled) => Class::Conflict,
+            | Self::Refused(
+                Refusal::Outdated | Refusal::NotEmpty | Refusal::Cancelled | Refusal::SpansRings,
+            ) => Class::Conflict,
             Self::Unknown { .. }
             | Self::Expired
             | Self::Unfinished(_)

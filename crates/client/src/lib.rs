@@ -38,7 +38,7 @@ mod ticket;
 pub use crate::core::{Prepared, Recency};
 pub use certified::Certified;
 pub use error::{Account, Class, Error, Trouble, Witness};
-pub use handle::{Applied, Client, Draft, File, Page, Paging, Pick, Staged, User, WHOLE};
+pub use handle::{Applied, Client, Draft, File, Page, Paging, Pick, Staged, User, WHOLE, moves_that_fit};
 pub use keeper::Keeper;
 pub use profile::{HOME_VARIABLE, Profile};
 pub use ticket::Ticket;

@@ -3,6 +3,8 @@
 //! ⚠ A chunk is discarded only if nothing can need it. Our own clock plays no part in any of these:
 //!
 //! - A version that lasts through the census is met by it, since a version only moves forward in its order.
+//! - A moved file may land behind the walk, and its old name may lose the content before the walk gets there. So the
+//!   content that moves during a walk is met at its end. A later move can only move content that is safe already.
 //! - A save that rests on our receipt is stamped no later than the lease's end. So if the lease ended before
 //!   the head at which the census began, the save is in that head's state.
 //! - A block's own content is pinned from before it is written until after we were told of the block, or of
@@ -16,9 +18,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use keel_machine::{Action, Event, Instant, Kept, Part, Snapshot, Ticket, Write};
-use keel_proof::content::{ChunkId, Visited};
+use keel_proof::content::{ChunkId, Content, Visited};
 use keel_proof::state::Bookmark;
-use keel_proof::{Block, Committee, Hash, KeyRange, RingId, Time};
+use keel_proof::{Block, Committee, Hash, KeyRange, Move, Op, ProjectId, Request, RingId, Time};
 use keel_wire::admin::Stocktaking;
 
 use crate::Periods;
@@ -31,6 +33,9 @@ const STEPS: usize = 256;
 /// version, so however busy the ring, the pass ends before a fifth of the versions have been replaced.
 const STEPS_PER_UPDATE: usize = 16;
 const MOST_EARNED: usize = 256 * STEPS;
+
+/// A pass that falls behind by more moved contents than this is given up, and tried again.
+const MOST_MOVED: usize = 256 * 1024;
 
 const SOON: Duration = Duration::from_secs(1);
 const AFTER_FAILURE: Duration = Duration::from_secs(30);
@@ -66,6 +71,8 @@ struct Pass {
     earned: usize,
     /// In the first of the walks. `None` once all its versions have been met.
     bookmark: Option<Bookmark>,
+    /// The content that has moved since the first of the walks began.
+    moved: BTreeSet<(ProjectId, Content)>,
     gatherings: VecDeque<Gathering>,
     visited: Visited,
     needed: Needed,
@@ -88,7 +95,8 @@ impl Census {
     }
 
     /// For blocks that have become final. Their versions may lie behind a pass that is under way.
-    pub fn take_in(&mut self, ring: RingId, blocks: &[Arc<Block>]) {
+    pub fn take_in(&mut self, snapshot: &Snapshot, blocks: &[Arc<Block>]) {
+        let ring = snapshot.ring();
         let Some(pass) = self.pass.as_mut().filter(|pass| pass.ring.founded() == ring.founded()) else {
             return;
         };
@@ -97,6 +105,9 @@ impl Census {
             pass.earned = (pass.earned + STEPS_PER_UPDATE).min(MOST_EARNED);
             if let Some(content) = request.inline_content() {
                 pass.needed.insert(&ChunkId { project: request.key.project, hash: content.root });
+            }
+            if let Op::Move(moves) = &request.op {
+                pass.note_moves(snapshot, request, moves);
             }
         }
     }
@@ -240,6 +251,7 @@ impl Census {
             released: yard.seats.get(ring)?.state.released_bytes().unwrap_or_default(),
             earned: 0,
             bookmark: Some(Bookmark::default()),
+            moved: BTreeSet::new(),
             gatherings: VecDeque::new(),
             visited: Visited::default(),
             needed: Needed { salt: self.salt, pages: BTreeMap::new() },
@@ -255,25 +267,44 @@ impl Pass {
         self.walks.front().is_some_and(|(ring, _)| *ring == self.ring)
     }
 
+    fn note_moves(&mut self, snapshot: &Snapshot, request: &Request, moves: &[Move]) {
+        let is_walking =
+            self.bookmark.is_some() && self.walks.front().is_some_and(|(ring, _)| *ring == snapshot.ring());
+        // A refused move may name content that does not exist. An outcome too old to be remembered may have been a move.
+        let outcome = snapshot.state.outcome(&request.request_key());
+        if !is_walking || matches!(outcome, Ok(Some(outcome)) if !outcome.is_applied()) {
+            return;
+        }
+        if self.moved.len() < MOST_MOVED {
+            self.moved.extend(moves.iter().map(|moved| (request.key.project, moved.content)));
+        } else {
+            self.found.lacking += 1;
+        }
+    }
+
     /// Gathers the next versions, if there are more.
     fn walk(&mut self, now: Instant, yard: &mut Yard, out: &mut Vec<Action>) {
         let Some((ring, range)) = self.walks.front().cloned() else { return };
         let (mut bytes, mut lacking) = (0, 0);
+        let gather = |(project, content)| Gathering::new(ring, project, content, Terms::default()).ok();
         if self.gatherings.is_empty() {
-            let Some(bookmark) = self.bookmark.take() else {
+            if let Some(bookmark) = self.bookmark.take() {
+                match yard.seats.get(ring).and_then(|it| it.state.contents(&range, &bookmark, STEPS / 2).ok())
+                {
+                    Some((contents, next)) => {
+                        self.bookmark = next;
+                        bytes = contents.iter().map(|(_, content)| content.size).fold(0, u64::saturating_add);
+                        self.gatherings.extend(contents.into_iter().filter_map(gather));
+                    }
+                    None => lacking += 1,
+                }
+            } else if !self.moved.is_empty() {
+                let moved = std::iter::from_fn(|| self.moved.pop_first()).take(STEPS / 2);
+                self.gatherings.extend(moved.filter_map(gather));
+            } else {
                 self.walks.pop_front();
                 self.bookmark = Some(Bookmark::default());
                 return;
-            };
-            match yard.seats.get(ring).and_then(|it| it.state.contents(&range, &bookmark, STEPS / 2).ok()) {
-                Some((contents, next)) => {
-                    self.bookmark = next;
-                    bytes = contents.iter().map(|(_, content)| content.size).fold(0, u64::saturating_add);
-                    let gather =
-                        |(project, content)| Gathering::new(ring, project, content, Terms::default()).ok();
-                    self.gatherings.extend(contents.into_iter().filter_map(gather));
-                }
-                None => lacking += 1,
             }
         }
         let (mut shift, visited) = (Shift::of(STEPS), &mut self.visited);

@@ -110,7 +110,7 @@ impl Depot {
             Event::Certified { snapshot, blocks } => {
                 let ring = snapshot.ring();
                 let queued = self.fill.queue(&snapshot, &blocks);
-                self.census.take_in(ring, &blocks);
+                self.census.take_in(&snapshot, &blocks);
                 let unbroken = self.yard.seats.advance(snapshot, &blocks);
                 if !(queued && unbroken) {
                     self.clearance.cancel(ring);

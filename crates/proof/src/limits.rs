@@ -14,6 +14,9 @@ pub const METADATA_BYTES: usize = 4096;
 /// A signed request with its receipts, content aside.
 pub const ENTRY_BYTES: usize = 64 * 1024;
 
+/// The files that one request may move.
+pub const MOVED_FILES: usize = 256;
+
 /// Keeps the execution of one batch to a few tens of milliseconds.
 pub const BATCH_ENTRIES: usize = 1024;
 

@@ -14,7 +14,7 @@ use crate::content::Content;
 use crate::limits::{INLINE_BYTES, METADATA_BYTES, PATH_BYTES};
 use crate::removal::{FreezeProof, History};
 use crate::{
-    ClusterId, Epoch, Hash, Invalid, Key, Metadata, OfferedKey, Order, PublicKey, Receipt, RequestId,
+    ClusterId, Epoch, Hash, Invalid, Key, Metadata, Move, OfferedKey, Order, PublicKey, Receipt, RequestId,
     SecretKey,
 };
 use crate::{
@@ -102,6 +102,8 @@ pub enum Op {
     CancelRemoval(Box<FreezeProof>),
     /// Carries the administrators' order to give the project an owner. Anyone may.
     SetOwner(Box<Mandate>),
+    /// Moves all of these files, or none.
+    Move(Vec<Move>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -191,6 +193,8 @@ pub enum Refusal {
     Cancelled,
     #[error("there is no such upload; it may have been completed or aborted")]
     NoUpload,
+    #[error("the ring has split, and no longer holds all of these paths; run the command again")]
+    SpansRings,
 }
 
 /// As a person passes it around: `ID@EXPIRY`.
@@ -247,6 +251,9 @@ impl Request {
     pub fn check_shape(&self) -> Result<(), Invalid> {
         if self.key.path.len() > PATH_BYTES {
             return Err(Invalid::Malformed("a path may have at most 1024 bytes"));
+        }
+        if let Op::Move(moves) = &self.op {
+            Move::check_shape(moves, &self.key.path)?;
         }
         let (needs_path, metadata) = match &self.op {
             Op::Save { metadata, .. } => (true, Some(metadata)),

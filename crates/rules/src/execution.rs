@@ -166,6 +166,7 @@ impl Execution {
                 self.authorize_write(request)?;
                 return self.write(id, request, Write::delete(*condition));
             }
+            Op::Move(moves) => return self.move_files(id, request, moves),
             Op::Call(call) => return self.call(id, request, call),
             Op::Share { grants } => self.share(request, grants)?,
             Op::CopyRights { revision, grants } => self.copy_rights(request, *revision, grants)?,

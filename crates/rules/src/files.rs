@@ -47,16 +47,28 @@ impl Execution {
         if content.is_none() && !live && !even_if_absent {
             return Ok(Outcome::Absent(latest));
         }
-        let (number, time) = (latest.next(), self.time);
-        let stack = StackInfo::after(previous.as_ref(), self.ledger(key.project)?.settings.versioning);
-        let version = Version { number, author: request.author, request: id, time, content, metadata, stack };
+        let version = self.next_version(id, request, previous.as_ref(), content, metadata)?;
         if key.project == ProjectId::CATALOG {
             // Its history is the record of who administered what, and is kept for good.
             self.state.add_version(key, previous.as_ref(), &version)?;
         } else {
             self.supersede(key, previous.as_ref(), &version, upload.as_ref())?;
         }
-        Ok(Outcome::Saved(number))
+        Ok(Outcome::Saved(version.number))
+    }
+
+    /// The version that this request makes after `previous`. Nothing is written.
+    pub(crate) fn next_version(
+        &self,
+        id: RequestId,
+        request: &Request,
+        previous: Option<&Version>,
+        content: Option<Content>,
+        metadata: Metadata,
+    ) -> Step<Version> {
+        let (number, time) = (number_of(previous).next(), self.time);
+        let stack = StackInfo::after(previous, self.ledger(request.key.project)?.settings.versioning);
+        Ok(Version { number, author: request.author, request: id, time, content, metadata, stack })
     }
 }
 

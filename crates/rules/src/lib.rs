@@ -15,6 +15,7 @@ mod execution;
 mod files;
 mod import;
 mod join;
+mod moves;
 mod rekey;
 mod removal;
 mod renewal;

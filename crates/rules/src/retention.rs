@@ -12,6 +12,17 @@ use keel_proof::{Key, Ledger, ProjectId, Refusal, Request, Right, Version, Versi
 
 use crate::execution::{Execution, Step, require};
 
+/// What making one new version does to its file. It is worked out first, so that a refusal changes nothing.
+pub(crate) struct Replacement<'a> {
+    key: &'a Key,
+    version: &'a Version,
+    /// The version that was the latest, if it goes into the history.
+    kept: Option<&'a Version>,
+    /// The old version that the limit by count now drops.
+    surplus: Option<Version>,
+    released_bytes: u64,
+}
+
 impl Execution {
     /// Makes `version` the latest, if the quota allows. The upload that it `completes` ends, and gives it its room.
     pub(crate) fn supersede(
@@ -21,8 +32,26 @@ impl Execution {
         version: &Version,
         completes: Option<&Upload>,
     ) -> Step {
-        let before = self.ledger(key.project)?;
-        let keep_versions = before.settings.keep_versions;
+        let mut ledger = self.ledger(key.project)?;
+        let replacement = self.plan_replacement(&mut ledger, key, previous, version)?;
+        completes.iter().for_each(|upload| ledger.remove_parts(upload.bytes));
+        self.apply_replacements(key.project, ledger, [replacement])?;
+        if let Some(upload) = completes {
+            self.state.remove_upload(key, upload.id)?;
+            self.release(upload.bytes.saturating_sub(version.size()));
+        }
+        Ok(())
+    }
+
+    /// Counts the new version in `ledger`, and writes nothing.
+    pub(crate) fn plan_replacement<'a>(
+        &self,
+        ledger: &mut Ledger,
+        key: &'a Key,
+        previous: Option<&'a Version>,
+        version: &'a Version,
+    ) -> Step<Replacement<'a>> {
+        let keep_versions = ledger.settings.keep_versions;
         // A restoration is dropped, since the version that it stands for is in the history already.
         let replaced = previous.filter(|previous| !previous.is_restoration());
         let kept = replaced.filter(|_| keep_versions != Some(0));
@@ -30,27 +59,33 @@ impl Execution {
             Some(count) => self.state.oldest_version(key)?.filter(|old| version.distance_from(old) > count),
             None => None,
         };
-        let mut ledger = before;
         ledger.replace_latest(previous, version);
         kept.iter().for_each(|kept| ledger.add_old(kept));
         surplus.iter().for_each(|surplus| ledger.remove_old(surplus));
-        completes.iter().for_each(|upload| ledger.remove_parts(upload.bytes));
-        require_room(&before, &ledger)?;
+        let dropped = surplus.iter().chain(replaced.filter(|_| kept.is_none()));
+        let released_bytes = dropped.map(Version::size).fold(0, u64::saturating_add);
+        Ok(Replacement { key, version, kept, surplus, released_bytes })
+    }
 
-        self.state.add_version(key, kept, version)?;
-        if let Some(surplus) = &surplus {
-            self.state.remove_old_version(key, surplus.number)?;
-            self.release(surplus.size());
+    /// Applies all of the replacements that `ledger` counts, or none if together they exceed the quota.
+    pub(crate) fn apply_replacements<'a>(
+        &mut self,
+        project: ProjectId,
+        mut ledger: Ledger,
+        replacements: impl IntoIterator<Item = Replacement<'a>>,
+    ) -> Step {
+        require_room(&self.ledger(project)?, &ledger)?;
+        for Replacement { key, version, kept, surplus, released_bytes } in replacements {
+            self.state.add_version(key, kept, version)?;
+            if let Some(surplus) = surplus {
+                self.state.remove_old_version(key, surplus.number)?;
+            }
+            self.release(released_bytes);
         }
-        if let Some(upload) = completes {
-            self.state.remove_upload(key, upload.id)?;
-            self.release(upload.bytes.saturating_sub(version.size()));
-        }
-        self.release(replaced.filter(|_| kept.is_none()).map_or(0, Version::size));
         if let (1.., None, Some(age)) = (ledger.old_versions, ledger.next_sweep, ledger.settings.keep_for()) {
-            self.queue_sweep(key.project, &mut ledger, self.time + age, None)?;
+            self.queue_sweep(project, &mut ledger, self.time + age, None)?;
         }
-        self.ledgers.insert(key.project, ledger);
+        self.ledgers.insert(project, ledger);
         Ok(())
     }
 

@@ -2,6 +2,7 @@
 //!
 //! The unit is the cost of one byte of inline content. A small save takes a member about 50 µs, or 8 KiB.
 
+use keel_proof::limits::METADATA_BYTES;
 use keel_proof::{Entry, Op};
 
 use crate::admit::encoded_size;
@@ -12,6 +13,9 @@ pub const ENTRY_WEIGHT: usize = 8 * 1024;
 /// Checking one receipt's signature.
 const RECEIPT_WEIGHT: usize = 4 * 1024;
 
+/// Moving one file: two changes to the map with no signature, and a copy of metadata that the request does not carry.
+const MOVE_WEIGHT: usize = ENTRY_WEIGHT + METADATA_BYTES;
+
 /// For each byte of an operation whose work grows with its size: a key to grant, a record to publish or a signature
 /// to check for every few dozen bytes. A `Share` of 1,900 keys takes as long as 250 small saves.
 const WEIGHT_PER_BYTE: usize = 32;
@@ -20,9 +24,14 @@ pub fn weight(entry: &Entry) -> usize {
     let request = &entry.signed.request;
     let per_byte = match request.op {
         // Their metadata is only stored.
-        Op::Save { .. } | Op::Delete { .. } | Op::Call(_) => 1,
+        Op::Save { .. } | Op::Delete { .. } | Op::Call(_) | Op::Move(_) => 1,
         _ => WEIGHT_PER_BYTE,
     };
     let content = request.inline_content().map_or(0, |content| content.size as usize);
-    ENTRY_WEIGHT + content + encoded_size(entry) * per_byte + entry.receipts.len() * RECEIPT_WEIGHT
+    let moved = if let Op::Move(moves) = &request.op { moves.len() } else { 0 };
+    ENTRY_WEIGHT
+        + moved * MOVE_WEIGHT
+        + content
+        + encoded_size(entry) * per_byte
+        + entry.receipts.len() * RECEIPT_WEIGHT
 }

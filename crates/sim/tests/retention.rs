@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use keel_client::core::Recency;
-use keel_proof::{Blob, Condition, Found, Hash, Op, Outcome, Phase, ServerId, Setting, VersionNumber};
+use keel_proof::{Blob, Condition, Found, Hash, Move, Op, Outcome, Phase, ServerId, Setting, VersionNumber};
 use keel_sim::{Ask, CallId, Detail, Dice, Node, Shape, Sim, Told};
 use keel_wire::Message;
 use keel_wire::ring::{ToMember, ToRing};
@@ -127,6 +127,26 @@ fn bytes_that_are_saved_again_behind_a_census_are_spared() {
         sim.run_for(secs(1));
         keeps_for(&mut sim, tick * 5, 4, &[b"again", b"new"]);
         assert_eq!(holders(&sim, b"garbage"), 0);
+    }
+}
+
+#[test]
+fn content_that_moves_behind_a_census_is_spared() {
+    let tick = secs(40);
+    for wait in (0..8).map(|ticks| tick * ticks) {
+        let mut sim = cluster(1, tick, NO_HISTORY);
+        // So many that a census takes more than one tick to get from "a" to "z".
+        let calls = Vec::from_iter((0..150).map(|n| begin_save(&mut sim, &format!("m{n}"), b"filler")));
+        calls.into_iter().for_each(|call| saved(&mut sim, call));
+        for bytes in ["garbage", "moved"] {
+            save(&mut sim, "z", bytes.as_bytes());
+        }
+        sim.run_for(wait + secs(45));
+        let (version, content) = (VersionNumber(2), keel_proof::content::Content::of_chunk(b"moved"));
+        let moved = Move { from: "z".into(), version, content, to: "a".into(), replaces: VersionNumber(0) };
+        let call = sim.ask(1, Ask::Administer(sim.file("a"), Op::Move(vec![moved])));
+        saved(&mut sim, call);
+        keeps_for(&mut sim, tick * 8, 4, &[b"moved"]);
     }
 }
 

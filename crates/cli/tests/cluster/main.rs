@@ -11,6 +11,7 @@ mod hostile_clients;
 mod large_files;
 mod links;
 mod lost_keys;
+mod moves;
 mod operations;
 mod projects;
 mod removal;

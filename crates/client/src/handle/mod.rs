@@ -5,6 +5,7 @@ mod calls;
 mod catalog;
 mod confirmation;
 mod content;
+mod moves;
 mod reads;
 mod removal;
 mod settings;
@@ -31,6 +32,7 @@ pub use calls::Applied;
 pub(crate) use catalog::Records;
 use confirmation::Confirmation;
 pub use content::{Draft, Staged};
+pub use moves::moves_that_fit;
 pub use reads::{File, Page, Paging, Pick, WHOLE};
 
 /// Well within the time after which an idle link closes.

@@ -44,6 +44,13 @@ fn requests(pins: &mut Pins) {
         Op::Remove(freeze_proof()),
         Op::CancelRemoval(freeze_proof()),
         Op::SetOwner(mandate()),
+        Op::Move(vec![Move {
+            from: "a".into(),
+            version: NUMBER,
+            content: CONTENT,
+            to: "b".into(),
+            replaces: NUMBER,
+        }]),
     ]);
     pins.variants([History::MustBeEmpty, History::Erase]);
     pins.variants([Progress::FrozenBelow("path".into()), Progress::Committed]);
@@ -147,7 +154,7 @@ fn state(pins: &mut Pins) {
     use Refusal::*;
     pins.variants([
         NoProject, Denied, Quota, Outdated, Invalid, Latest, NotEmpty, HasHistory, Frozen, Cancelled,
-        NoUpload,
+        NoUpload, SpansRings,
     ]);
 }
 

@@ -75,6 +75,12 @@ impl<'a> Batch<'a> {
         }
     }
 
+    /// Counts one error that leaves this many files undone.
+    pub fn add_error_for(&mut self, error: anyhow::Error, files: usize) {
+        self.undone += files;
+        self.errors.push(error);
+    }
+
     /// Keeps an error for the end, without counting it as a file in the summary.
     pub fn add_error(&mut self, error: anyhow::Error) {
         self.errors.push(error);

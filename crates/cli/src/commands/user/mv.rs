@@ -1,21 +1,35 @@
 //! `keel mv`
 
+use std::collections::BTreeMap;
+
+use anstream::eprintln;
 use anyhow::{Context, Result};
-use keel_proof::Condition;
+use futures_util::{StreamExt, TryStreamExt, stream};
+use keel_client::{Certified, Error, Pick, Recency, moves_that_fit};
+use keel_proof::{Condition, Key, Move, Outcome, VersionNumber};
 
 use super::address::Address;
-use super::batch;
+use super::batch::Batch;
 use super::cp::{Source, save};
 use super::desk::{Desk, Stored};
 use super::exit::usage;
-use super::show::Line;
+use super::rm;
+use super::show::{self, Line};
 
-/// Move a file or a folder within Keel: a copy, and then a delete.
+/// How many destinations are looked at together.
+const LOOKUPS_AT_ONCE: usize = 512;
+
+/// Move a file or a folder within Keel.
 #[derive(clap::Args)]
 #[command(
-    after_help = "A move is not atomic, but it loses nothing. The source is deleted only once the copy is saved, and \
-only if nobody has changed the source meanwhile. In between, or if the move is cut short, both names exist. \
-Old versions stay with the old name.
+    after_help = "Within one ring of a project, a move is one request, which readers see whole or not at all. That holds for \
+up to 256 files, or fewer if their paths are long. A larger folder moves in several such steps.
+
+To another project or ring, each file is copied and then deleted. In between, or if the move is cut short, both \
+names exist. The command says so when it is not one step.
+
+A file that someone saves meanwhile, under either name, is never lost: the move fails with a conflict. Old versions stay \
+with the old name.
 
 Examples:
   keel mv keel://demo/draft.txt keel://demo/paper.txt
@@ -28,19 +42,58 @@ pub struct Args {
     /// Move what is in the source folder, and below it.
     #[arg(short, short_alias = 'R', long)]
     recursive: bool,
-    /// Replace no file.
+    /// Move nothing if that would replace a file.
     #[arg(long)]
     if_absent: bool,
 }
 
-pub async fn run(desk: &Desk, args: &Args) -> Result<()> {
-    let condition = if args.if_absent { Condition::Absent } else { Condition::Always };
-    desk.key(&args.destination).await?;
-    let job = |(file, to): (Stored, Address)| (file.content.size, move_one(desk, file, to, condition));
-    batch::run(desk, "moved", plan(desk, args).await?.into_iter().map(job).collect()).await
+/// One file to move, with the latest version that was seen at its destination.
+#[derive(Clone)]
+struct Item {
+    file: Stored,
+    to: Address,
+    to_key: Key,
+    replaces: VersionNumber,
 }
 
-async fn plan(
+pub async fn run(desk: &Desk, args: &Args) -> Result<()> {
+    desk.key(&args.destination).await?;
+    // A project's root has no marker, so the marker of a folder that moves there is only deleted.
+    let (markers, pairs): (Vec<_>, Vec<_>) =
+        pairs(desk, args).await?.into_iter().partition(|(_, to)| to.path.is_empty());
+    let lookups = stream::iter(pairs).map(|(file, to)| look_at_destination(desk, file, to, args.if_absent));
+    let (requests, copies) = divide(desk, lookups.buffered(LOOKUPS_AT_ONCE).try_collect().await?)?;
+    if !desk.json {
+        warn_unless_atomic(requests.len(), copies.len());
+    }
+
+    let (mut batch, is_whole) = (Batch::new(desk), requests.len() == 1 && copies.is_empty());
+    for (index, items) in requests.iter().enumerate() {
+        match move_together(desk, items).await {
+            Ok(outcome) => items.iter().for_each(|item| batch.add(Ok(moved(desk, item, &outcome, is_whole)))),
+            Err(error) => {
+                // The rest stay where they are, so that running it again is all that is left to do.
+                batch.add_error_for(
+                    error,
+                    requests[index..].iter().map(Vec::len).sum::<usize>() + copies.len(),
+                );
+                batch.summarize("moved")?;
+                return batch.finish();
+            }
+        }
+    }
+    batch
+        .run(copies.into_iter().map(|item| (item.file.content.size, copy_and_delete(desk, item))).collect())
+        .await;
+    for (marker, _) in markers {
+        batch.add(rm::delete(desk, &marker.address, Condition::Version(marker.number)).await);
+    }
+    batch.summarize("moved")?;
+    batch.finish()
+}
+
+/// Each file that is to move, with its new address.
+async fn pairs(
     desk: &Desk,
     Args { source, destination, recursive, .. }: &Args,
 ) -> Result<Vec<(Stored, Address)>> {
@@ -64,12 +117,114 @@ async fn plan(
     }
 }
 
-async fn move_one(desk: &Desk, file: Stored, to: Address, condition: Condition) -> Result<Line> {
+async fn look_at_destination(desk: &Desk, file: Stored, to: Address, if_absent: bool) -> Result<Item> {
+    if to.path.len() > keel_proof::limits::PATH_BYTES {
+        return usage(format!(
+            "the new path of {} would have over 1024 bytes, so nothing was moved",
+            file.address
+        ));
+    }
+    let to_key = desk.key(&to).await?;
+    let latest =
+        desk.user.stat(&to_key, Pick::Latest, Recency::Fresh).await.with_context(|| to.to_string())?.value;
+    let (replaces, live) = latest.map_or((VersionNumber(0), false), |it| (it.number, it.content.is_some()));
+    // Two folders of one name merge.
+    if if_absent && live && !to.is_folder() {
+        return Err(Error::Conflict { latest: replaces, live })
+            .with_context(|| format!("{to} exists, so nothing was moved"));
+    }
+    Ok(Item { file, to, to_key, replaces })
+}
+
+/// The groups that each move in one request, and the files whose two names are in different rings or projects.
+fn divide(desk: &Desk, items: Vec<Item>) -> Result<(Vec<Vec<Item>>, Vec<Item>)> {
+    let (client, mut by_ring, mut copies) = (desk.user.client(), BTreeMap::<_, Vec<Item>>::new(), Vec::new());
+    for item in items {
+        let (from, to) = (&item.file.key, &item.to_key);
+        match client.ring_of(from)? {
+            ring if from.project == to.project && ring == client.ring_of(to)? => {
+                by_ring.entry(ring).or_default().push(item)
+            }
+            _ => copies.push(item),
+        }
+    }
+    let mut requests = Vec::new();
+    for mut rest in by_ring.values().map(Vec::as_slice) {
+        while !rest.is_empty() {
+            let (first, later) = rest.split_at(moves_that_fit(rest.iter().map(Item::as_move)));
+            requests.push(first.to_vec());
+            rest = later;
+        }
+    }
+    Ok((requests, copies))
+}
+
+fn warn_unless_atomic(requests: usize, copies: usize) {
+    if copies > 0 {
+        eprintln!(
+            "keel: this move is not atomic. It crosses to another project or ring, so each such file ({copies} in all) is \
+             copied and then deleted. If it is cut short, a file may have both names; run it again."
+        );
+    } else if requests > 1 {
+        eprintln!(
+            "keel: this move takes {requests} steps, each of them atomic. If it is cut short, every file has one of its \
+             names; run it again."
+        );
+    }
+}
+
+async fn move_together(desk: &Desk, items: &[Item]) -> Result<Certified<Outcome>> {
+    let (first, others) = (&items[0], items.len() - 1);
+    let what = match others {
+        0 => format!("{} to {}", first.file.address, first.to),
+        _ => format!("{} to {}, with {others} more", first.file.address, first.to),
+    };
+    let outcome = desk.user.move_files(first.to_key.project, items.iter().map(Item::as_move).collect()).await;
+    let outcome = outcome.with_context(|| format!("moving {what}"))?;
+    let why = if let Outcome::Conflict { .. } = outcome.value {
+        ", since someone has just changed one of them"
+    } else {
+        ""
+    };
+    outcome.saved().with_context(|| format!("did not move {what}{why}"))?;
+    Ok(outcome)
+}
+
+/// `atomic` says whether the whole command was this one request.
+fn moved(desk: &Desk, item: &Item, outcome: &Certified<Outcome>, atomic: bool) -> Line {
+    let (directory, Item { file, to, .. }, number) =
+        (desk.user.client().directory(), item, item.replaces.next());
+    let signers = show::signers(&directory, outcome).join(", ");
+    Line {
+        text: format!("moved {} to {to} as version {number}, signed by {signers}", file.address),
+        json: serde_json::json!({
+            "url": to.url(), "from": file.address.url(), "outcome": "moved", "version": number.0, "atomic": atomic,
+            "certificate": show::certificate(&directory, outcome),
+        }),
+    }
+}
+
+async fn copy_and_delete(desk: &Desk, Item { file, to, replaces, .. }: Item) -> Result<Line> {
     let (from, key, number) = (file.address.clone(), file.key.clone(), file.number);
-    let mut line = save(desk, &Source::Keel(file), &to, condition).await.with_context(|| to.to_string())?;
+    let copied = save(desk, &Source::Keel(file), &to, Condition::Version(replaces)).await;
+    let mut line = copied.with_context(|| to.to_string())?;
     let deleted =
         desk.user.delete(&key, Condition::Version(number)).await.and_then(|outcome| outcome.saved());
-    deleted.with_context(|| format!("{from} was copied to {to}, but its delete did not go through"))?;
+    deleted.with_context(|| format!("{from} was copied to {to}, but its delete is not confirmed"))?;
     line.json["from"] = from.url().into();
+    line.json["atomic"] = false.into();
     Ok(Line { text: format!("{}\ndeleted {from}", line.text), ..line })
+}
+
+impl Item {
+    fn as_move(&self) -> Move {
+        let Self { file, to, replaces, .. } = self;
+        Move {
+            from: file.key.path.clone(),
+            version: file.number,
+            content: file.content,
+            to: to.path.clone(),
+            replaces: *replaces,
+        }
+    }
 }

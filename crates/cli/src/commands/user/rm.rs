@@ -20,7 +20,7 @@ use super::show::{self, Line};
 pub struct Args {
     #[arg(required = true, value_name = "ADDRESS")]
     addresses: Vec<Address>,
-    /// Delete every file in these folders.
+    /// Delete every file in these folders. One that someone saves meanwhile stays, and is reported as a conflict.
     #[arg(short, short_alias = 'R', long)]
     recursive: bool,
     /// Delete only if the latest version is this one.
@@ -32,22 +32,29 @@ pub struct Args {
 }
 
 pub async fn run(desk: &Desk, args: &Args) -> Result<()> {
-    let mut files = Vec::new();
+    let (asked, mut files) =
+        (args.if_version.map(VersionNumber).map_or(Condition::Always, Condition::Version), Vec::new());
     for address in &args.addresses {
         if args.recursive {
-            files.extend(desk.files_in(address).await?.into_iter().map(|file| file.address));
+            // A file that is saved after the listing is newer than the command, and stays.
+            let listed = desk.files_in(address).await?;
+            files.extend(listed.into_iter().map(|file| (file.address, Condition::Version(file.number))));
         } else if address.path.is_empty() {
             return usage(format!("{address} is a whole project; -r deletes all its files"));
         } else {
-            files.push(address.clone());
+            files.push((address.clone(), asked));
         }
     }
     if let Some(number) = args.erase_version.map(VersionNumber) {
-        return batch::run(desk, "erased", files.iter().map(|file| (0, erase(desk, file, number))).collect())
-            .await;
+        return batch::run(
+            desk,
+            "erased",
+            files.iter().map(|(file, _)| (0, erase(desk, file, number))).collect(),
+        )
+        .await;
     }
-    let condition = args.if_version.map(VersionNumber).map_or(Condition::Always, Condition::Version);
-    batch::run(desk, "deleted", files.iter().map(|file| (0, delete(desk, file, condition))).collect()).await
+    let jobs = files.iter().map(|(file, condition)| (0, delete(desk, file, *condition)));
+    batch::run(desk, "deleted", jobs.collect()).await
 }
 
 pub async fn delete(desk: &Desk, address: &Address, condition: Condition) -> Result<Line> {

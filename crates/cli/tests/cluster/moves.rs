@@ -1,0 +1,79 @@
+//! `keel mv`: one step within a ring, and honest about the rest.
+
+use std::process::Stdio;
+
+use keel_proof::Hash;
+
+use crate::harness::Cluster;
+use crate::projects::Shell;
+
+/// What a command that succeeds says on standard error.
+fn warnings(shell: &Shell, line: &str) -> String {
+    let output = shell.command(line).output().unwrap();
+    let said = String::from_utf8(output.stderr).unwrap();
+    assert!(output.status.success(), "{line}: {said}");
+    said
+}
+
+#[test]
+fn a_reader_sees_a_folder_move_whole_or_not_at_all() {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    (0..200).for_each(|number| shell.write(&format!("t/{number}"), number.to_string()));
+    shell.write("t/large", Hash::of_bytes(b"large").0.repeat(100_000));
+    std::os::unix::fs::symlink("large", shell.path("t/link")).unwrap();
+    std::fs::create_dir(shell.path("t/empty")).unwrap();
+    shell.run("cp -r t keel://demo/f/0");
+    let files = shell.run("ls -r keel://demo/f/").lines().count();
+
+    std::thread::scope(|threads| {
+        let mover = threads.spawn(|| {
+            let step = |n| shell.json(&format!("mv -r keel://demo/f/{n} keel://demo/f/{}", n + 1), "atomic");
+            (0..6).all(|n| step(n).iter().all(|atomic| atomic == true))
+        });
+        while !mover.is_finished() {
+            let listing = shell.run("ls -r keel://demo/f/");
+            assert_eq!(listing.lines().filter(|path| path[..3] == listing[..3]).count(), files, "{listing}");
+            assert_eq!(listing.lines().count(), files, "{listing}");
+        }
+        assert!(mover.join().unwrap());
+    });
+    shell.run("verify -r keel://demo/f/6 --local t --read");
+}
+
+#[test]
+fn of_two_moves_of_one_file_at_once_only_one_happens() {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    for round in 0..5 {
+        shell.run(&format!("cp keel://demo/hello.txt keel://demo/{round}/a"));
+        let mv = |to| {
+            let mut command = shell.command(&format!("mv keel://demo/{round}/a keel://demo/{round}/{to}"));
+            command.stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap()
+        };
+        let moved = ["b", "c"].map(mv).map(|mut child| child.wait().unwrap().success());
+        let names = shell.run(&format!("ls keel://demo/{round}/"));
+        assert!(
+            moved[0] != moved[1] && names == format!("{round}/{}\n", if moved[0] { "b" } else { "c" }),
+            "{names}"
+        );
+    }
+}
+
+#[test]
+fn a_move_that_is_not_one_step_says_so() {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    (0..300).for_each(|number| shell.write(&format!("t/{number}"), number.to_string()));
+    shell.run("cp -r t keel://demo/a");
+    shell.run("admin split --at demo/m --yes");
+    assert_eq!(warnings(&shell, "mv keel://demo/hello.txt keel://demo/greeting"), "");
+    assert!(warnings(&shell, "mv -r keel://demo/a keel://demo/b").contains("takes 2 steps"));
+    let long = "c".repeat(1000);
+    assert!(warnings(&shell, &format!("mv -r keel://demo/b keel://demo/{long}")).contains("takes 6 steps"));
+    assert!(warnings(&shell, &format!("mv -r keel://demo/{long} keel://demo/z")).contains("not atomic"));
+    shell.run("project create other");
+    assert!(warnings(&shell, "mv -r keel://demo/z keel://other").contains("not atomic"));
+    shell.run("verify -r keel://other --local t --read");
+    assert_eq!(shell.run("ls -r keel://demo"), "greeting\n");
+}

@@ -1,0 +1,104 @@
+//! A move applies whole or not at all, and destroys nothing that its author has not seen.
+
+use keel_proof::content::Content;
+use keel_proof::limits::MOVED_FILES;
+use keel_proof::*;
+
+use crate::ring::*;
+
+const BYTES: &[u8] = b"ten bytes!";
+
+/// Moves version 1 of `from` to a path that never had a file.
+fn first(from: &str, to: &str) -> Move {
+    let (version, replaces) = (VersionNumber(1), VersionNumber(0));
+    Move { from: from.into(), version, content: Content::of_chunk(BYTES), to: to.into(), replaces }
+}
+
+impl Ring {
+    fn with_files(paths: &[&str]) -> Self {
+        let mut ring = Self::with_project();
+        for path in paths {
+            let metadata = Metadata::from([("origin".into(), path.as_bytes().to_vec().into())]);
+            let content = Content::of_chunk(BYTES);
+            ring.run(OWNER, file(path), Op::Save { condition: Condition::Always, content, metadata });
+        }
+        ring
+    }
+
+    fn move_files(&mut self, author: u32, moves: &[Move]) -> Outcome {
+        self.run(author, file(&moves[0].to), Op::Move(moves.to_vec()))
+    }
+
+    fn live(&self, paths: &[&str]) -> Vec<bool> {
+        let latest = |path| self.tip.state.latest(&file(path)).unwrap();
+        paths.iter().map(|path| latest(path).is_some_and(|it| it.content.is_some())).collect()
+    }
+}
+
+#[test]
+fn a_move_carries_content_and_metadata_and_leaves_the_history_behind() {
+    let mut ring = Ring::with_files(&["a", "b"]);
+    assert_eq!(ring.move_files(GUEST, &[first("a", "x")]), DENIED);
+    assert_eq!(ring.move_files(OWNER, &[first("a", "x"), first("b", "y")]), saved(1));
+    assert_eq!(ring.live(&["a", "b", "x", "y"]), [false, false, true, true]);
+    let moved = ring.tip.state.latest(&file("y")).unwrap().unwrap();
+    assert_eq!((moved.content, &moved.metadata["origin"][..]), (Some(Content::of_chunk(BYTES)), &b"b"[..]));
+    let Ledger { files, live_bytes, old_versions, .. } = ring.counted();
+    assert_eq!((files, live_bytes, old_versions), (2, 20, 2));
+}
+
+#[test]
+fn nothing_moves_if_any_source_or_destination_has_changed() {
+    for (changed, latest) in [("b", 2), ("y", 1)] {
+        let mut ring = Ring::with_files(&["a", "b", changed]);
+        let conflict = Outcome::Conflict { latest: VersionNumber(latest), live: true };
+        assert_eq!(ring.move_files(OWNER, &[first("a", "x"), first("b", "y")]), conflict);
+        assert_eq!(ring.live(&["a", "b", "x"]), [true, true, false]);
+    }
+}
+
+#[test]
+fn a_move_must_name_the_content_that_it_moves() {
+    let mut ring = Ring::with_files(&["a"]);
+    assert_eq!(
+        ring.move_files(OWNER, &[Move { content: Content::of_chunk(b"other"), ..first("a", "x") }]),
+        INVALID
+    );
+}
+
+#[test]
+fn the_quota_takes_a_move_whole_or_not_at_all() {
+    let (mut ring, moves) = (Ring::with_files(&["a", "b"]), [first("a", "x"), first("b", "y")]);
+    ring.run(OWNER, file(""), Op::Configure(vec![Setting::Quota(Some(30))]));
+    assert_eq!(ring.move_files(OWNER, &moves), Outcome::Refused(Refusal::Quota));
+    assert_eq!(ring.live(&["a", "b", "x", "y"]), [true, true, false, false]);
+    // With no history a move takes no room, so it fits even over the quota.
+    ring.run(OWNER, file(""), Op::Configure(vec![Setting::Quota(Some(1)), Setting::KeepVersions(Some(0))]));
+    assert_eq!(ring.move_files(OWNER, &moves), saved(1));
+}
+
+#[test]
+fn a_ring_moves_nothing_that_a_split_has_given_away() {
+    let mut lower = Ring::with_files(&["a", "b", "z"]);
+    assert_eq!(lower.split(Some("m")), DONE);
+    for stray in [first("z", "d"), first("b", "y")] {
+        assert_eq!(lower.move_files(OWNER, &[first("a", "c"), stray]), Outcome::Refused(Refusal::SpansRings));
+    }
+}
+
+#[test]
+fn a_move_names_a_bounded_number_of_distinct_paths_and_few_fit_in_a_batch() {
+    let mut ring = Ring::with_files(&["a"]);
+    let many = |count| Vec::from_iter((0..count).map(|n| first(&format!("a{n}"), &format!("{n}"))));
+    let (twice, nameless) = (vec![first("a", "0"), first("a", "1")], vec![first("", "0")]);
+    for moves in [Vec::new(), many(MOVED_FILES + 1), twice, nameless, vec![first("a", "not the key")]] {
+        let entry = ring.entry(OWNER, file("0"), Op::Move(moves));
+        assert!(matches!(ring.rejection(entry), Invalid::Malformed(_)));
+    }
+    let (mut draft, mut entries) = (ring.draft(), 0);
+    while !draft.is_closed() {
+        draft.push(ring.entry(OWNER, file("0"), Op::Move(many(MOVED_FILES)))).unwrap();
+        entries += 1;
+    }
+    assert!(entries <= 4, "{entries}");
+}
