@@ -7,7 +7,7 @@ use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use keel_machine::{Action, Event, Instant, Lease, Link, Part, Peer, Ticket};
+use keel_machine::{Action, Event, Instant, Lease, Link, Notice, Part, Peer, Ticket};
 use keel_proof::content::{CHUNK_BYTES, ChunkId, Content, Visited};
 use keel_proof::{Blob, Hash, Invalid, PublicKey, RingId, ServerId};
 use keel_wire::depot::{OFFER_HASHES, Relay, Step, Uploader};
@@ -89,6 +89,7 @@ impl Intake {
     ) {
         let client = Client(link, uploader.tag);
         let result = yard.seats.writer(link, &uploader).and_then(|user| {
+            out.push(Action::Notice(Notice::Recognised { link, user }));
             let upload = Upload { client, user, uploader };
             match step {
                 Step::Offer { hashes, source } => self.offer(now, &upload, hashes, source, yard, out),

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use keel_machine::{Context, Link, Snapshot};
-use keel_proof::{Block, Directory, Epoch, Invalid, ProjectId, PublicKey, Right, RingId, Role, ServerId};
+use keel_proof::{Block, Directory, Epoch, Invalid, ProjectId, PublicKey, Right, RingId, ServerId};
 use keel_proof::{Committee, KeyRange};
 use keel_proof::{Time, Verifier};
 use keel_wire::depot::Uploader;
@@ -64,14 +64,9 @@ impl Seats {
         others.filter_map(|other| Some((other.ring, other.range.overlap(&projects)?))).collect()
     }
 
-    /// Any primary may be about to join a ring, and so need its content.
-    pub fn may_fetch(&self, server: ServerId, ring: RingId, project: ProjectId) -> bool {
-        let meets = |snapshot: &Snapshot| snapshot.lineage.committee().range.meets(project);
-        self.is_primary(server) && self.get(ring).is_some_and(meets)
-    }
-
-    pub fn is_primary(&self, server: ServerId) -> bool {
-        self.directory.servers.get(&server).is_some_and(|server| server.role == Role::Primary)
+    /// Whether we keep some of this project for this ring.
+    pub fn keeps(&self, ring: RingId, project: ProjectId) -> bool {
+        self.get(ring).is_some_and(|snapshot| snapshot.lineage.committee().range.meets(project))
     }
 
     pub fn time(&self, ring: RingId) -> Option<Time> {

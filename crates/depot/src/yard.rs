@@ -87,11 +87,11 @@ impl Yard {
         out: &mut Vec<Action>,
     ) {
         match message {
-            Transfer::Want { wait } if self.seats.may_fetch(from, ring, chunk.project) => {
+            Transfer::Want { wait } if self.seats.keeps(ring, chunk.project) => {
                 self.serve(now, from, ring, chunk, wait, out);
             }
             Transfer::Want { .. } => out.push(transfer(from, ring, chunk, Transfer::Lack)),
-            _ if !self.seats.may_fetch(from, ring, chunk.project) => {}
+            _ if !self.seats.keeps(ring, chunk.project) => {}
             Transfer::Push { .. } if !self.seats.shares(from, ring, chunk.project) => {}
             Transfer::Lack => self.fetcher.refused(now, from, chunk, out),
             Transfer::Coming => self.fetcher.on_coming(now, from, chunk),
@@ -142,7 +142,7 @@ impl Yard {
     }
 
     pub fn serve_as_leaver(&self, to: ServerId, ring: RingId, chunk: ChunkId, out: &mut Vec<Action>) {
-        let bytes = self.seats.is_primary(to).then(|| self.shelf.read(&chunk)).flatten();
+        let bytes = self.shelf.read(&chunk);
         out.extend(bytes.is_some().then(|| transfer(to, ring, chunk, Transfer::Coming)));
         out.push(transfer(to, ring, chunk, bytes.map_or(Transfer::Lack, Transfer::Here)));
     }

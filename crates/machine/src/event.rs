@@ -5,11 +5,11 @@ use std::sync::Arc;
 use keel_proof::content::{ChunkId, Content};
 use keel_proof::state::State;
 use keel_proof::{Block, Certificate, Directory, Epoch, Invalid, Lineage, ProjectId, RingId, ServerId, Time};
-use keel_proof::{Head, Succession, Verified, View};
+use keel_proof::{Head, PublicKey, Succession, Verified, View};
 use keel_wire::Tag;
 use keel_wire::admin::{Doubt, Stocktaking};
 
-use crate::{Context, Peer};
+use crate::{Context, Link, Peer};
 
 /// A ring's state at a certified head: all that it takes to answer a query. Clones are cheap.
 #[derive(Clone)]
@@ -69,11 +69,13 @@ pub enum Event {
     Stop,
 }
 
-/// For logs, metrics and the simulator's count of rare paths. No protocol logic depends on one.
+/// For [admission](crate::admission), logs, metrics and the simulator's count of rare paths. No machine hears of one.
 #[derive(Clone, Debug)]
 pub enum Notice {
-    /// A peer sent something that an honest one would not have.
+    /// A peer sent something that an honest one would not have. The peer is throttled for a while.
     Misbehaved { peer: Peer, why: Invalid },
+    /// This connection showed the pass of a user who is enrolled, or who has a right in a project.
+    Recognised { link: Link, user: PublicKey },
     /// Another member could not show a chunk that it must keep. Its disk may be to blame.
     FailedChallenge(RingId, ServerId),
     /// This member began a view. It may not be fit to vote yet.

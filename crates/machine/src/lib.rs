@@ -10,6 +10,7 @@
 #![warn(clippy::disallowed_methods, clippy::iter_over_hash_type)]
 
 mod action;
+pub mod admission;
 mod clock;
 mod event;
 pub mod flow;

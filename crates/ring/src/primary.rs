@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use keel_machine::{Action, Context, Event, Input, Instant, Machine, Notice, Now, Peer, Recovered, Write};
-use keel_proof::{Attestation, Claim, Epoch, Hash, Invalid, OfferedKey, Receipt, RingId, Seal, VotingKeys};
+use keel_proof::{Attestation, Claim, Epoch, Hash, OfferedKey, Receipt, RingId, Seal, VotingKeys};
 use keel_wire::Message;
 use keel_wire::admin::{Doubt, Instruction, Report};
 use keel_wire::reply::{Declined, Reply};
@@ -105,18 +105,17 @@ impl Primary {
                 self.seats.visit(ring, |seat| seat.attest(step, from, nonce));
             }
             (Peer::Server(server), ToRing::Member { ring, epoch, message }) => {
-                if let ToMember::Standing(standing) = &message
-                    && step.is_primary(server)
-                {
+                if let ToMember::Standing(standing) = &message {
                     self.seats.open_offshoot(step, ring, &standing.successions);
                 }
                 self.seats.visit(ring, |seat| seat.on_member(step, server, epoch, message));
             }
-            (Peer::Server(server), ToRing::Pulse(rings, echo)) if step.is_primary(server) => {
+            (Peer::Server(server), ToRing::Pulse(rings, echo)) => {
                 pulse::hear(step, &mut self.seats, server, rings);
                 self.shared.time_echo(now.instant, server, echo);
             }
-            _ => step.blame(from, Invalid::Malformed("a message from the wrong kind of peer")),
+            // Admission refuses every other pair.
+            _ => {}
         }
     }
 

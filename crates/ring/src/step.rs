@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use keel_machine::flow::{BanList, LIAR_BAN};
 use keel_machine::{Action, Context, Instant, Link, Notice, Now, Peer, Write};
-use keel_proof::{Hash, Invalid, OfferedKey, RingId, Role, ServerId, encode};
+use keel_proof::{Hash, Invalid, OfferedKey, RingId, ServerId, encode};
 use keel_wire::reply::Reply;
 use keel_wire::ring::Echo;
 use keel_wire::{Message, Tag};
@@ -69,10 +69,6 @@ impl Shared {
 impl Step<'_> {
     pub fn instant(&self) -> Instant {
         self.now.instant
-    }
-
-    pub fn is_primary(&self, server: ServerId) -> bool {
-        self.context.directory.servers.get(&server).is_some_and(|server| server.role == Role::Primary)
     }
 
     /// The configured delay to another server, one way.

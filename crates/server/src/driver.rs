@@ -8,7 +8,7 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use keel_machine::{Action, Input, Machine, Now, Part};
+use keel_machine::{Action, Machine, Now, Part};
 
 use crate::mailbox::Mailbox;
 use crate::world::World;
@@ -22,7 +22,6 @@ pub(crate) struct Driver {
     part: Part,
     machine: Box<dyn Machine>,
     world: Arc<World>,
-    clock: Clock,
     actions: Vec<Action>,
 }
 
@@ -32,17 +31,21 @@ impl Clock {
     }
 
     pub fn now(self) -> Now {
-        Now { instant: keel_machine::Instant(self.origin.elapsed()), time: keel_net::now() }
+        Now { instant: self.instant(), time: keel_net::now() }
+    }
+
+    pub fn instant(self) -> keel_machine::Instant {
+        keel_machine::Instant(self.origin.elapsed())
     }
 }
 
 impl Driver {
-    pub fn new(part: Part, machine: Box<dyn Machine>, world: Arc<World>, clock: Clock) -> Self {
-        Self { part, machine, world, clock, actions: Vec::new() }
+    pub fn new(part: Part, machine: Box<dyn Machine>, world: Arc<World>) -> Self {
+        Self { part, machine, world, actions: Vec::new() }
     }
 
     pub fn run_on_this_thread(mut self) -> ! {
-        let (mut run, mut rest_until) = (Vec::new(), None);
+        let mut rest_until = None;
         loop {
             let deadline = self.poll();
             if let Some(until) = rest_until.filter(|_| !self.mailbox().is_pressing()) {
@@ -50,14 +53,14 @@ impl Driver {
                     deadline.unwrap_or(until).min(until).saturating_duration_since(Instant::now()),
                 );
             }
-            self.mailbox().take(deadline, &mut run);
-            rest_until = (run.len() > 1).then(|| Instant::now() + least_cycle(self.part));
-            self.handle(&mut run);
+            self.mailbox().wait(deadline);
+            let woke = Instant::now();
+            rest_until = (self.handle_a_run() > 1).then(|| woke + least_cycle(self.part));
         }
     }
 
     pub async fn run_beside_the_network(mut self) -> Infallible {
-        let (world, mut run) = (Arc::clone(&self.world), Vec::new());
+        let world = Arc::clone(&self.world);
         let mailbox = world.mailboxes.get(self.part).expect("every part has a mailbox");
         loop {
             match self.poll() {
@@ -66,23 +69,29 @@ impl Driver {
             }
             // The other connections that are ready join this run, and the last run's replies go out.
             tokio::task::yield_now().await;
-            mailbox.take(Some(self.clock.origin), &mut run);
-            self.handle(&mut run);
+            self.handle_a_run();
         }
     }
 
     /// Gives the machine's deadline.
     fn poll(&mut self) -> Option<Instant> {
-        self.machine.poll(self.clock.now(), &mut self.actions);
+        self.machine.poll(self.world.clock.now(), &mut self.actions);
         self.perform();
-        self.machine.deadline().and_then(|deadline| self.clock.origin.checked_add(deadline.0))
+        self.machine.deadline().and_then(|deadline| self.world.clock.origin.checked_add(deadline.0))
     }
 
-    fn handle(&mut self, run: &mut Vec<Input>) {
-        for input in run.drain(..) {
-            self.machine.handle(self.clock.now(), input, &mut self.actions);
+    /// Returns how many inputs there were.
+    fn handle_a_run(&mut self) -> usize {
+        let world = Arc::clone(&self.world);
+        let mailbox = world.mailboxes.get(self.part).expect("every part has a mailbox");
+        mailbox.run(|input, payer| {
+            let now = world.clock.now();
+            self.machine.handle(now, input, &mut self.actions);
             self.perform();
-        }
+            let took = world.clock.instant().since(now.instant);
+            payer.into_iter().for_each(|payer| world.charge(payer, took));
+            took
+        })
     }
 
     fn perform(&mut self) {

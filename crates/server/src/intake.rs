@@ -1,19 +1,24 @@
-//! From the network to the mailboxes, with users' signatures checked on the way.
+//! From the network to the mailboxes: a message waits for its account's turn, is judged by [`Admission`], and has
+//! its users' signatures checked.
 //!
-//! The checks decide nothing. They leave their result in the verifier's memory, so that a part, which
-//! has only one thread, repeats them for the price of a lookup.
+//! The checks leave their result in the verifier's memory, so that a part, which has only one thread, repeats
+//! them for the price of a lookup.
 
 use std::sync::Arc;
+use std::time::Instant;
 
-use keel_machine::{Link, Part, Peer};
-use keel_net::Inbox;
+use keel_machine::admission::{Account, Refusal};
+use keel_machine::{Action, Link, Notice, Part, Peer};
+use keel_net::{Inbox, PerKey};
 use keel_proof::limits::BATCH_ENTRIES;
-use keel_proof::{Entry, Verifier};
-use keel_wire::Message;
+use keel_proof::{Entry, Invalid, Verifier};
 use keel_wire::ring::{ToMember, ToRing};
+use keel_wire::{Lane, Message};
+use tokio::sync::Mutex;
 use tokio::task::coop::consume_budget;
 
-use crate::mailbox::Mailboxes;
+use crate::mailbox::Payer;
+use crate::world::World;
 
 /// A check takes 20 to 50 µs. Charging it as this many of tokio's 128 steps a turn makes a busy
 /// connection give way to the others about every half millisecond.
@@ -23,40 +28,98 @@ const STEPS_PER_CHECK: usize = 8;
 const TOGETHER: usize = 16;
 
 pub(crate) struct Intake {
-    pub verifier: Verifier,
-    pub mailboxes: Arc<Mailboxes>,
+    verifier: Verifier,
+    world: Arc<World>,
+    /// An account's connections pass one at a time, so a thousand of them get no more of the network's threads,
+    /// or of a mailbox, than a single connection does.
+    turns: PerKey<(Account, Lane), Mutex<()>>,
 }
 
 impl Inbox for Intake {
     async fn deliver(&self, from: Peer, message: Message, bytes: usize) {
-        let Some(mailbox) = Part::of(&message).and_then(|part| self.mailboxes.get(part)) else { return };
-        for entries in entries(from, &message).chunks(TOGETHER).take(BATCH_ENTRIES / TOGETHER) {
-            if self.verifier.foresee(entries).is_err() {
-                break;
+        let account = self.account(from);
+        let turn = self.turns.get((account, message.lane()), Mutex::default);
+        let _turn = turn.lock().await;
+        let part = Part::of(&message).unwrap_or(Part::Tree);
+        let payer = match self.admit(from, account, &message, bytes).await {
+            Ok(payer) => payer,
+            Err(Refusal::Offence(why)) => return self.blame(part, from, why),
+            Err(Refusal::Unexpected) => {
+                self.world.counters.count("messages_unexpected");
+                return;
             }
-            for _ in 0..STEPS_PER_CHECK * entries.len() {
-                consume_budget().await;
-            }
+        };
+        let Some(mailbox) = self.world.mailboxes.get(part) else { return };
+        // The part still gets the message: it tells a client why, and complains of a leader.
+        if let Err(why) = self.check_signatures(payer, entries(&message)).await {
+            self.blame(part, from, why);
         }
-        mailbox.post(from, message, bytes).await;
+        mailbox.post(payer, message, bytes).await;
+    }
+
+    fn account(&self, peer: Peer) -> Account {
+        self.world.admission.lock().account(self.world.clock.instant(), peer)
     }
 
     fn gone(&self, link: Link) {
-        self.mailboxes.iter().for_each(|(_, mailbox)| mailbox.post_gone(link));
+        self.world.admission.lock().gone(link);
+        self.world.mailboxes.iter().for_each(|(_, mailbox)| mailbox.post_gone(link));
     }
 }
 
-fn entries(from: Peer, message: &Message) -> &[Entry] {
-    match (from, message) {
-        (Peer::Client(_), Message::Ring(ToRing::Submit { update, .. }))
-        | (
-            Peer::Server(_),
-            Message::Ring(ToRing::Member { message: ToMember::Forward { update, .. }, .. }),
+impl Intake {
+    pub fn new(verifier: Verifier, world: Arc<World>) -> Self {
+        Self { verifier, world, turns: PerKey::default() }
+    }
+
+    /// Waits until the account has paid its debts.
+    async fn admit(
+        &self,
+        peer: Peer,
+        account: Account,
+        message: &Message,
+        bytes: usize,
+    ) -> Result<Payer, Refusal> {
+        loop {
+            let now = self.world.clock.instant();
+            let opens = {
+                let mut admission = self.world.admission.lock();
+                if admission.opens(account) <= now {
+                    admission.admit(now, (peer, account), message, bytes)?;
+                    return Ok(Payer { peer, account, is_limited: admission.is_limited(now, account) });
+                }
+                admission.opens(account)
+            };
+            tokio::time::sleep(opens.since(now)).await;
+        }
+    }
+
+    async fn check_signatures(&self, payer: Payer, entries: &[Entry]) -> Result<(), Invalid> {
+        for entries in entries.chunks(TOGETHER).take(BATCH_ENTRIES / TOGETHER) {
+            let began = Instant::now();
+            let checked = self.verifier.foresee(entries);
+            self.world.charge(payer, began.elapsed());
+            for _ in 0..STEPS_PER_CHECK * entries.len() {
+                consume_budget().await;
+            }
+            checked?;
+        }
+        Ok(())
+    }
+
+    fn blame(&self, part: Part, peer: Peer, why: Invalid) {
+        self.world.perform(part, Action::Notice(Notice::Misbehaved { peer, why }));
+    }
+}
+
+fn entries(message: &Message) -> &[Entry] {
+    match message {
+        Message::Ring(
+            ToRing::Submit { update, .. } | ToRing::Member { message: ToMember::Forward { update, .. }, .. },
         ) => std::slice::from_ref(&update.entry),
-        (
-            Peer::Server(_),
-            Message::Ring(ToRing::Member { message: ToMember::Propose { parcel, .. }, .. }),
-        ) => &parcel.block.batch.entries,
+        Message::Ring(ToRing::Member { message: ToMember::Propose { parcel, .. }, .. }) => {
+            &parcel.block.batch.entries
+        }
         _ => &[],
     }
 }

@@ -1,6 +1,6 @@
 //! Runs a primary or a secondary: gives each of its machines a thread or a task, a disk, links and a clock.
 //!
-//! A message's path: a network thread checks its signatures (`intake`) and queues it (`mailbox`); the
+//! A message's path: a network thread admits it, checks its signatures (`intake`) and queues it (`mailbox`); the
 //! part's thread hands it to the machine (`driver`), and carries out what the machine asks (`world`).
 
 mod config;

@@ -1,26 +1,29 @@
 //! What waits for one part, and in which order it is handed over.
 //!
 //! - The server's own completions and events are never held back or dropped.
-//! - Other servers come next, and clients last, a few at a time. So a vote never waits behind a flood.
-//! - Among servers and among clients, connections take turns. One that sends too much is not read
-//!   until its own backlog has shrunk, and slows nobody else.
+//! - Other servers come next, and clients last, each for a bounded time. So a vote never waits behind a flood.
+//! - Among servers and among clients, accounts share the part's thread by the time that their messages take. An
+//!   account that sends too much is not read until its own backlog has shrunk, and slows nobody else.
 
-use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
+use keel_machine::admission::Account;
 use keel_machine::{Input, Link, Part, Peer, Turns};
 use keel_wire::{FRAME_BYTES, Lane, Message};
-use parking_lot::{Condvar, Mutex};
+use parking_lot::{Condvar, Mutex, MutexGuard};
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, oneshot};
 
-/// The most messages of servers, and of clients, in one run.
-const SERVER_RUN: usize = 512;
-const CLIENT_RUN: usize = 128;
+/// The most that servers, and then clients, get of one run.
+const SERVER_RUN: Run = Run { messages: 512, time: Duration::from_millis(4) };
+const CLIENT_RUN: Run = Run { messages: 128, time: Duration::from_millis(2) };
 
-/// A connection is not read while it has this much waiting.
+/// An account's lane is not read while it has this much waiting.
 const BACKLOG_BYTES: usize = 2 * 1024 * 1024;
+/// A limited account is charged only when its messages are handled, so few of them may wait.
+const LIMITED_BACKLOG_BYTES: usize = 16 * MESSAGE_OVERHEAD_BYTES;
 
 /// Charged for each message besides its size on the wire.
 const MESSAGE_OVERHEAD_BYTES: usize = 1024;
@@ -37,6 +40,19 @@ pub(crate) struct Mailbox {
     client_memory: Memory,
 }
 
+/// Who sent a message, and who pays for it.
+#[derive(Clone, Copy)]
+pub(crate) struct Payer {
+    pub peer: Peer,
+    pub account: Account,
+    pub is_limited: bool,
+}
+
+struct Run {
+    messages: usize,
+    time: Duration,
+}
+
 /// Content that waits for a slow disk must not stop the reading of a connection that also carries saves.
 struct Memory {
     bulk: Arc<Semaphore>,
@@ -48,22 +64,38 @@ struct Queues {
     own: Vec<Input>,
     servers: Lines,
     clients: Lines,
+    unhandled: BTreeMap<Link, Unhandled>,
 }
 
-/// A server has a connection for each lane. A client's link is one connection, whatever it carries.
-type Connection = (Peer, Option<Lane>);
+type LineKey = (Account, Lane);
 
 #[derive(Default)]
 struct Lines {
-    inputs: Turns<Connection, (Input, Option<OwnedSemaphorePermit>)>,
-    backlogs: BTreeMap<Connection, Backlog>,
+    lines: BTreeMap<LineKey, Line>,
+    /// Each line once, but for the one that is being handled. A turn costs what the line's last message took.
+    turns: Turns<LineKey, ()>,
+    messages: usize,
 }
 
 #[derive(Default)]
-struct Backlog {
+struct Line {
+    letters: VecDeque<Letter>,
     bytes: usize,
     /// Dropped to let the connection be read again.
     brakes: Vec<oneshot::Sender<()>>,
+}
+
+struct Letter {
+    payer: Payer,
+    message: Message,
+    memory: Option<OwnedSemaphorePermit>,
+}
+
+/// A connection's messages may wait in several lines, and its end must come after them all.
+#[derive(Default)]
+struct Unhandled {
+    messages: usize,
+    is_gone: bool,
 }
 
 impl Mailboxes {
@@ -98,28 +130,34 @@ impl Mailbox {
     }
 
     /// Returns when the connection may be read again.
-    pub async fn post(&self, from: Peer, message: Message, wire_bytes: usize) {
-        let (memory, lane) = match from {
-            Peer::Server(_) => (&self.server_memory, Some(message.lane())),
-            Peer::Client(_) => (&self.client_memory, None),
-        };
-        let memory = if message.lane() == Lane::Bulk { &memory.bulk } else { &memory.other };
+    pub async fn post(&self, payer: Payer, message: Message, wire_bytes: usize) {
+        let pools =
+            if matches!(payer.peer, Peer::Server(_)) { &self.server_memory } else { &self.client_memory };
+        let pool = if message.lane() == Lane::Bulk { &pools.bulk } else { &pools.other };
         let bytes = (wire_bytes + MESSAGE_OVERHEAD_BYTES) as u32;
-        let share = Arc::clone(memory).acquire_many_owned(bytes).await.ok();
-        if let Some(brake) = self.push((from, lane), Input::Message(from, message), share) {
+        let memory = Arc::clone(pool).acquire_many_owned(bytes).await.ok();
+        let brake = self.queues.lock().push(Letter { payer, message, memory });
+        self.wake();
+        if let Some(brake) = brake {
             let _ = brake.await;
         }
     }
 
     /// Takes its place behind the link's last message.
     pub fn post_gone(&self, link: Link) {
-        self.push((Peer::Client(link), None), Input::Gone(link), None);
+        let mut queues = self.queues.lock();
+        match queues.unhandled.get_mut(&link) {
+            Some(unhandled) => unhandled.is_gone = true,
+            None => queues.own.push(Input::Gone(link)),
+        }
+        drop(queues);
+        self.wake();
     }
 
     /// Whether the server's own inputs wait, or so many of others that waiting for more would gain nothing.
     pub fn is_pressing(&self) -> bool {
         let queues = self.queues.lock();
-        !queues.own.is_empty() || queues.servers.inputs.len() + queues.clients.inputs.len() > CLIENT_RUN / 2
+        !queues.own.is_empty() || queues.servers.messages + queues.clients.messages > CLIENT_RUN.messages / 2
     }
 
     /// Ends when there are inputs.
@@ -134,73 +172,118 @@ impl Mailbox {
         self.arrived_for_task.notify_one();
     }
 
-    /// Waits for inputs, or for the deadline, and appends the next run of them.
-    pub fn take(&self, deadline: Option<Instant>, run: &mut Vec<Input>) {
+    /// Waits for inputs, or for the deadline.
+    pub fn wait(&self, deadline: Option<Instant>) {
         let mut queues = self.queues.lock();
         let empty = |queues: &mut Queues| queues.is_empty();
         match deadline {
             Some(deadline) => drop(self.arrived.wait_while_until(&mut queues, empty, deadline)),
             None => self.arrived.wait_while(&mut queues, empty),
         }
-        run.append(&mut queues.own);
-        run.extend(std::iter::from_fn(|| queues.servers.pop()).take(SERVER_RUN));
-        run.extend(std::iter::from_fn(|| queues.clients.pop()).take(CLIENT_RUN));
     }
 
-    fn push(
+    /// Hands over the next run of inputs, and says how many those were. `handle` returns the time that it took.
+    pub fn run(&self, mut handle: impl FnMut(Input, Option<Payer>) -> Duration) -> usize {
+        let own = std::mem::take(&mut self.queues.lock().own);
+        let count = own.len();
+        for input in own {
+            handle(input, None);
+        }
+        count
+            + self.run_lines(|queues| &mut queues.servers, &SERVER_RUN, &mut handle)
+            + self.run_lines(|queues| &mut queues.clients, &CLIENT_RUN, &mut handle)
+    }
+
+    fn run_lines(
         &self,
-        from: Connection,
-        input: Input,
-        share: Option<OwnedSemaphorePermit>,
-    ) -> Option<oneshot::Receiver<()>> {
-        let brake = match from.0 {
-            Peer::Server(_) => self.queues.lock().servers.push(from, input, share),
-            Peer::Client(_) => self.queues.lock().clients.push(from, input, share),
-        };
-        self.wake();
-        brake
+        lines: fn(&mut Queues) -> &mut Lines,
+        most: &Run,
+        handle: &mut impl FnMut(Input, Option<Payer>) -> Duration,
+    ) -> usize {
+        let (mut queues, mut count, mut time) = (self.queues.lock(), 0, Duration::ZERO);
+        let waiting = lines(&mut queues).messages.min(most.messages);
+        while count < waiting && time < most.time {
+            let (key, Letter { payer, message, memory }) = lines(&mut queues).pop();
+            let took = MutexGuard::unlocked(&mut queues, || {
+                drop(memory);
+                handle(Input::Message(payer.peer, message), Some(payer))
+            });
+            lines(&mut queues).turns.push_costing(key, (), took.as_nanos() as usize);
+            queues.handled(payer.peer);
+            (count, time) = (count + 1, time + took);
+        }
+        count
     }
 }
 
 impl Queues {
     fn is_empty(&self) -> bool {
-        self.own.is_empty() && self.servers.inputs.is_empty() && self.clients.inputs.is_empty()
+        self.own.is_empty() && self.servers.messages == 0 && self.clients.messages == 0
+    }
+
+    fn push(&mut self, letter: Letter) -> Option<oneshot::Receiver<()>> {
+        let Peer::Client(link) = letter.payer.peer else { return self.servers.push(letter) };
+        self.unhandled.entry(link).or_default().messages += 1;
+        self.clients.push(letter)
+    }
+
+    fn handled(&mut self, from: Peer) {
+        if let Peer::Client(link) = from
+            && let Entry::Occupied(mut unhandled) = self.unhandled.entry(link)
+        {
+            unhandled.get_mut().messages -= 1;
+            if unhandled.get().messages == 0 && unhandled.remove().is_gone {
+                self.own.push(Input::Gone(link));
+            }
+        }
     }
 }
 
 impl Lines {
-    fn push(
-        &mut self,
-        from: Connection,
-        input: Input,
-        share: Option<OwnedSemaphorePermit>,
-    ) -> Option<oneshot::Receiver<()>> {
-        let backlog = self.backlogs.entry(from).or_default();
-        backlog.bytes += size(share.as_ref());
-        self.inputs.push(from, (input, share));
-        (backlog.bytes >= BACKLOG_BYTES).then(|| {
+    fn push(&mut self, letter: Letter) -> Option<oneshot::Receiver<()>> {
+        let (key, backlog) = ((letter.payer.account, letter.message.lane()), letter.most_backlog());
+        let line = self.lines.entry(key).or_insert_with(|| {
+            self.turns.push(key, ());
+            Line::default()
+        });
+        self.messages += 1;
+        line.bytes += letter.bytes();
+        line.letters.push_back(letter);
+        (line.bytes >= backlog).then(|| {
             let (brake, released) = oneshot::channel();
-            backlog.brakes.push(brake);
+            line.brakes.push(brake);
             released
         })
     }
 
-    fn pop(&mut self) -> Option<Input> {
-        let (from, (input, share)) = self.inputs.pop()?;
-        if let Entry::Occupied(mut backlog) = self.backlogs.entry(from) {
-            backlog.get_mut().bytes -= size(share.as_ref());
-            match backlog.get().bytes {
-                0 => drop(backlog.remove()),
-                bytes if bytes < BACKLOG_BYTES / 2 => backlog.get_mut().brakes.clear(),
-                _ => {}
+    /// A message must be waiting. The caller gives the line its next turn, so even an empty line pays for its
+    /// last message before it is forgotten.
+    fn pop(&mut self) -> (LineKey, Letter) {
+        loop {
+            let (key, ()) = self.turns.pop().expect("a line with a message has a turn");
+            let line = self.lines.get_mut(&key).expect("only a line has a turn");
+            let Some(letter) = line.letters.pop_front() else {
+                self.lines.remove(&key);
+                continue;
+            };
+            self.messages -= 1;
+            line.bytes -= letter.bytes();
+            if line.bytes < letter.most_backlog() / 2 {
+                line.brakes.clear();
             }
+            return (key, letter);
         }
-        Some(input)
     }
 }
 
-fn size(share: Option<&OwnedSemaphorePermit>) -> usize {
-    share.map_or(0, OwnedSemaphorePermit::num_permits)
+impl Letter {
+    fn bytes(&self) -> usize {
+        self.memory.as_ref().map_or(0, OwnedSemaphorePermit::num_permits)
+    }
+
+    fn most_backlog(&self) -> usize {
+        if self.payer.is_limited { LIMITED_BACKLOG_BYTES } else { BACKLOG_BYTES }
+    }
 }
 
 #[cfg(test)]
@@ -220,34 +303,75 @@ mod tests {
         Link { number, key: PublicKey([0; 32]) }
     }
 
+    fn user(user: u8, number: u64) -> Payer {
+        Payer {
+            peer: Peer::Client(link(number)),
+            account: Account::User(PublicKey([user; 32])),
+            is_limited: false,
+        }
+    }
+
+    fn server(id: u32) -> Payer {
+        Payer { peer: Peer::Server(ServerId(id)), account: Account::Server(ServerId(id)), is_limited: false }
+    }
+
     /// Whether the connection may be read again at once.
-    fn post(mailbox: &Mailbox, from: Peer) -> bool {
+    fn post(mailbox: &Mailbox, from: Payer) -> bool {
         let posting =
             pin!(mailbox.post(from, Message::Ring(ToRing::Pulse(Vec::new(), Default::default())), 0));
         posting.poll(&mut Context::from_waker(Waker::noop())).is_ready()
     }
 
-    fn take(mailbox: &Mailbox) -> Vec<Input> {
+    /// One run, in which each message takes 10 µs, but those of `costly` take 1 ms.
+    fn take_beside(mailbox: &Mailbox, costly: Option<Account>) -> Vec<Input> {
         let mut run = Vec::new();
-        mailbox.take(Some(Instant::now()), &mut run);
+        mailbox.run(|input, payer| {
+            run.push(input);
+            Duration::from_micros(if payer.is_some_and(|it| Some(it.account) == costly) { 1000 } else { 10 })
+        });
         run
+    }
+
+    fn take(mailbox: &Mailbox) -> Vec<Input> {
+        take_beside(mailbox, None)
+    }
+
+    fn count_from(run: &[Input], sender: Payer) -> usize {
+        run.iter().filter(|input| matches!(input, Input::Message(from, _) if *from == sender.peer)).count()
+    }
+
+    #[test]
+    fn accounts_share_a_thread_by_time_and_not_by_messages() {
+        let (mailbox, liar, member) = (Mailbox::new(0), server(1), server(2));
+        for _ in 0..150 {
+            assert!(post(&mailbox, liar) && post(&mailbox, member));
+        }
+        let run = take_beside(&mailbox, Some(liar.account));
+        assert_eq!((count_from(&run, member), count_from(&run, liar)), (150, 3));
+    }
+
+    #[test]
+    fn more_connections_give_a_user_no_more_turns() {
+        let (mailbox, modest) = (Mailbox::new(0), user(2, 0));
+        assert!((1..1000).all(|number| post(&mailbox, user(1, number))));
+        assert!((0..100).all(|_| post(&mailbox, modest)));
+        assert_eq!(count_from(&take(&mailbox), modest), CLIENT_RUN.messages / 2);
     }
 
     #[test]
     fn a_flood_delays_only_its_sender() {
         let mailboxes = Mailboxes::new(&[Part::Ring], 0);
         let mailbox = mailboxes.get(Part::Ring).unwrap();
-        let (flooder, modest, member) =
-            (Peer::Client(link(1)), Peer::Client(link(2)), Peer::Server(ServerId(3)));
+        let (flooder, modest, member) = (user(1, 1), user(2, 2), server(3));
         while post(mailbox, flooder) {}
         assert!(post(mailbox, modest) && post(mailbox, member));
         mailboxes.tell(Part::Ring, Input::Synced(Ticket(1)));
 
         let run = take(mailbox);
-        assert_eq!(run.len(), 2 + CLIENT_RUN);
+        assert_eq!(run.len(), 2 + CLIENT_RUN.messages);
         assert!(matches!(run[0], Input::Synced(_)));
-        assert!(matches!(run[1], Input::Message(from, _) if from == member));
-        assert!(matches!(run[3], Input::Message(from, _) if from == modest));
+        assert!(matches!(run[1], Input::Message(from, _) if from == member.peer));
+        assert!(matches!(run[3], Input::Message(from, _) if from == modest.peer));
     }
 
     #[test]
@@ -256,7 +380,7 @@ mod tests {
         let post = |message, wire_bytes| {
             let chunk = ChunkId { project: ProjectId(0), hash: Hash::default() };
             let message = Message::Depot(ToDepot::Member { ring: RingId(0), chunk, message });
-            let posting = pin!(mailbox.post(Peer::Server(ServerId(0)), message, wire_bytes));
+            let posting = pin!(mailbox.post(server(0), message, wire_bytes));
             posting.poll(&mut Context::from_waker(Waker::noop())).is_ready()
         };
         for _ in 0..100 {
@@ -268,9 +392,11 @@ mod tests {
     #[test]
     fn a_client_is_gone_only_after_its_messages() {
         let mailbox = Mailbox::new(0);
-        post(&mailbox, Peer::Client(link(1)));
+        post(&mailbox, user(1, 1));
+        post(&mailbox, Payer { account: Account::Newcomers, ..user(1, 1) });
         mailbox.post_gone(link(1));
-        assert!(matches!(take(&mailbox)[..], [Input::Message(..), Input::Gone(_)]));
+        assert!(matches!(take(&mailbox)[..], [Input::Message(..), Input::Message(..)]));
+        assert!(matches!(take(&mailbox)[..], [Input::Gone(_)]));
         assert!(take(&mailbox).is_empty());
     }
 }

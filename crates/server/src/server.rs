@@ -4,6 +4,7 @@ use std::sync::{Arc, mpsc};
 use std::thread;
 use std::time::Duration;
 
+use keel_machine::admission::Admission;
 use keel_machine::{Context, Event, Input, Machine, Notice, Now, Part, Recovered};
 use keel_net::{Endpoint, Network, Wan};
 use keel_proof::{Role, Verifier};
@@ -83,7 +84,6 @@ impl Server {
         drop(entered);
 
         let counters = Counters::new(Arc::clone(&network));
-        let intake = Intake { verifier: verifier.clone(), mailboxes: mailboxes.clone() };
         let context = Context {
             me: me.id,
             identity,
@@ -101,6 +101,8 @@ impl Server {
         let world = Arc::new(World {
             me: me.id,
             folder: folder.clone(),
+            clock: Clock::start(),
+            admission: Admission::new(Arc::clone(&context.directory)).into(),
             signer: Signer::new(config.sign_time(), context.verifier.clone(), Arc::clone(&mailboxes))?,
             mailboxes,
             network: Arc::clone(&network),
@@ -116,7 +118,7 @@ impl Server {
                 Role::Secondary => start_task(&runtime, part, driver, stop.clone()),
             }
         }
-        network.serve(listener, Arc::new(intake));
+        network.serve(listener, Arc::new(Intake::new(context.verifier, Arc::clone(&world))));
         tracing::info!(role = ?me.role, "{} is listening on {address}", me.name);
         if keel_net::congestion_control() != Some("bbr") {
             tracing::warn!(
@@ -203,14 +205,13 @@ fn drivers(
     recovered: &Recovered,
     wrap: Option<&Wrap>,
 ) -> Vec<(Part, Driver)> {
-    let clock = Clock::start();
     let driver = |&(part, _): &_| {
         let context = Context { entropy: keel_net::entropy(), ..context.clone() };
-        let mut machine = machine(part, config, context.clone(), recovered, clock.now());
+        let mut machine = machine(part, config, context.clone(), recovered, world.clock.now());
         if let Some(wrap) = wrap {
             machine = wrap(part, &context, recovered, machine);
         }
-        (part, Driver::new(part, machine, Arc::clone(world), clock))
+        (part, Driver::new(part, machine, Arc::clone(world)))
     };
     world.mailboxes.iter().map(driver).collect()
 }

@@ -1,16 +1,20 @@
 //! Carries out what the machines ask, on the thread of the machine that asks.
 
 use std::sync::Arc;
+use std::time::Duration;
 
+use keel_machine::admission::Admission;
 use keel_machine::{Action, Event, Input, Notice, Part, Peer};
 use keel_net::{Frame, Network};
 use keel_proof::ServerId;
 use keel_store::Store;
 use keel_wire::ring::ToRing;
 use keel_wire::{Lane, Message};
+use parking_lot::Mutex;
 use tokio::sync::{Notify, mpsc};
 
-use crate::mailbox::Mailboxes;
+use crate::driver::Clock;
+use crate::mailbox::{Mailboxes, Payer};
 use crate::monitor::MONITOR;
 use crate::signer::Signer;
 use crate::{Counters, Folder, Observe};
@@ -18,6 +22,8 @@ use crate::{Counters, Folder, Observe};
 pub(crate) struct World {
     pub me: ServerId,
     pub folder: Folder,
+    pub clock: Clock,
+    pub admission: Mutex<Admission>,
     pub mailboxes: Arc<Mailboxes>,
     pub network: Arc<Network>,
     pub store: Arc<Store>,
@@ -30,6 +36,7 @@ pub(crate) struct World {
 
 impl World {
     pub fn perform(&self, part: Part, action: Action) {
+        self.admission.lock().observe(self.clock.instant(), &action);
         match action {
             Action::Send(MONITOR, message) => drop(self.monitor.send(message)),
             Action::Send(to, message) => self.send([to], &message),
@@ -48,10 +55,18 @@ impl World {
             Action::Checkpoint(ticket, snapshots) => self.store.checkpoint(part, ticket, snapshots),
             Action::Sign(key, digest) => self.signer.sign(part, key, digest),
             Action::Notice(Notice::SteppedDown) => self.stepped_down.notify_one(),
+            Action::Notice(Notice::Recognised { .. }) => {}
             Action::Notice(notice) => {
                 self.counters.note(&notice);
                 self.observe.iter().for_each(|observe| observe(&notice));
             }
+        }
+    }
+
+    /// For the processor time that a message took.
+    pub fn charge(&self, Payer { peer, account, is_limited }: Payer, cost: Duration) {
+        if is_limited {
+            self.admission.lock().charge(self.clock.instant(), (peer, account), cost);
         }
     }
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use keel_machine::flow::{BanList, LIAR_BAN};
 use keel_machine::{Action, Instant, Link, Notice, Now, Peer, Snapshot, Ticket};
-use keel_proof::{Hash, Invalid, RingId, ServerId};
+use keel_proof::{Hash, Invalid, PublicKey, RingId, ServerId};
 use keel_wire::reply::{Declined, Reply};
 use keel_wire::tree::{ToHolder, ToTree};
 use keel_wire::{Message, Tag};
@@ -74,6 +74,10 @@ impl Turn<'_> {
     pub fn blame(&mut self, server: ServerId, why: Invalid) {
         self.shared.liars.ban(self.now.instant, server, LIAR_BAN);
         self.out.push(Action::Notice(Notice::Misbehaved { peer: Peer::Server(server), why }));
+    }
+
+    pub fn recognise(&mut self, link: Link, user: PublicKey) {
+        self.out.push(Action::Notice(Notice::Recognised { link, user }));
     }
 
     pub fn is_liar(&self, server: ServerId) -> bool {

@@ -8,6 +8,7 @@
 mod content;
 mod errand;
 mod gate;
+mod introduction;
 mod knowledge;
 mod lateness;
 mod overtaken;
@@ -38,6 +39,8 @@ use content::{Claim, Fetch, Save, Stock};
 pub use content::{Window, Windows};
 use errand::{Errand, Step, Turn};
 use gate::AtTheGate;
+pub use introduction::INTRODUCTION;
+use introduction::Introductions;
 pub use knowledge::Knowledge;
 use read::Read;
 pub use session::{Floor, Prepared, Session};
@@ -126,6 +129,7 @@ pub struct Core {
     rerouted: BTreeMap<Tag, Tag>,
     last_tag: Tag,
     next_doubt: Instant,
+    introductions: Introductions,
 }
 
 struct Pending {
@@ -164,6 +168,7 @@ impl Core {
             rerouted: BTreeMap::new(),
             last_tag: Tag(0),
             next_doubt: Instant::default(),
+            introductions: Introductions::default(),
         }
     }
 
@@ -271,6 +276,9 @@ impl Core {
 
     pub fn receive(&mut self, now: Now, from: ServerId, tag: Tag, reply: Reply, out: &mut Vec<Output>) {
         self.knowledge.hedges.heard(now.instant, from);
+        if tag == INTRODUCTION {
+            return self.introductions.hear(now.instant, from, &reply);
+        }
         if !matches!(reply, Reply::Declined(_)) {
             self.knowledge.overtaken.answered(from, tag);
         }
@@ -282,6 +290,8 @@ impl Core {
     pub fn link(&mut self, now: Now, server: ServerId, up: bool, out: &mut Vec<Output>) {
         if up {
             self.knowledge.hedges.heard(now.instant, server);
+        } else {
+            self.introductions.forget(server);
         }
         if self.knowledge.set_link(server, up) && !up {
             for tag in self.pending.keys().copied().collect::<Vec<_>>() {
@@ -323,7 +333,11 @@ impl Core {
         step: impl FnOnce(&mut dyn Errand, &mut Turn) -> Step,
     ) {
         let Some(pending) = self.pending.get_mut(&tag) else { return };
+        let first = out.len();
         let result = step(&mut *pending.errand, &mut Turn { now, tag, knowledge: &mut self.knowledge, out });
+        let introduce = |output| self.introductions.before(now.instant, &pending.call, output);
+        let introductions = Vec::from_iter(out[first..].iter().filter_map(introduce));
+        out.splice(first..first, introductions);
         if let Some(result) = result {
             out.extend(self.end(tag).map(|call| Output::Finished(call.tag, result)));
         } else {

@@ -3,10 +3,11 @@
 use std::time::Duration;
 
 use keel_client::Error;
-use keel_client::core::{Core, Done, Operation, Output, Session};
+use keel_client::core::{Core, Done, INTRODUCTION, Operation, Output, Session};
 use keel_machine::{Instant, Now};
 use keel_proof::{Hash, SecretKey, ServerId, SiteId, Verifier};
 use keel_wire::reply::Reply;
+use keel_wire::tree::ToTree;
 use keel_wire::{Message, Tag};
 
 use crate::ring::{Ring, START, secret};
@@ -19,6 +20,10 @@ pub struct Stage {
     pub now: Now,
     pub tag: Tag,
     out: Vec<Output>,
+}
+
+pub fn is_introduction(message: &Message) -> bool {
+    matches!(message, Message::Tree(ToTree::Read(read)) if read.tag == INTRODUCTION)
 }
 
 impl Stage {
@@ -73,8 +78,12 @@ impl Stage {
         }
     }
 
-    /// Since the last call.
+    /// Since the last call, introductions aside.
     pub fn sent(&mut self) -> Vec<(ServerId, Message)> {
+        Vec::from_iter(self.sent_in_all().into_iter().filter(|(_, message)| !is_introduction(message)))
+    }
+
+    pub fn sent_in_all(&mut self) -> Vec<(ServerId, Message)> {
         let sends = self.out.extract_if(.., |output| matches!(output, Output::Send(..)));
         sends
             .filter_map(

@@ -8,7 +8,7 @@ use keel_wire::reply::{Declined, Reply};
 use keel_wire::ring::ToRing;
 
 use crate::ring::{FAR, HOME, Moment, Ring, owner, save_op, seal};
-use crate::stage::{PATIENCE, Stage};
+use crate::stage::{PATIENCE, Stage, is_introduction};
 
 const MEMBERS: [u32; 4] = [0, 10, 20, 30];
 const LEADER: ServerId = ServerId(0);
@@ -361,4 +361,20 @@ fn only_a_quorum_of_members_can_talk_a_client_out_of_waiting() {
         stage.reply(ServerId(server), Reply::Declined(Declined::Invalid(Epoch(0), "no".into())));
     }
     assert!(matches!(stage.result(), Some(Err(Error::Unknown { .. }))));
+}
+
+#[test]
+fn a_client_introduces_its_user_once_on_each_connection_that_carries_updates() {
+    let ring = Ring::new();
+    let mut stage = Stage::new(&ring, HOME, owner());
+    let introduces_first = |stage: &mut Stage| {
+        stage.lone_save(&ring);
+        is_introduction(&stage.sent_in_all().into_iter().find(|(to, _)| *to == LEADER).unwrap().1)
+    };
+    assert!(introduces_first(&mut stage));
+    assert!(!introduces_first(&mut stage));
+    stage.core.cancel(stage.tag);
+    stage.link(LEADER, false);
+    stage.link(LEADER, true);
+    assert!(introduces_first(&mut stage));
 }

@@ -13,6 +13,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::time::{Duration, Instant};
 
+use keel_machine::admission::Account;
 use keel_machine::{Link, Peer};
 use keel_proof::{Directory, PublicKey, ServerId};
 use keel_wire::{Lane, Message};
@@ -42,6 +43,14 @@ const ARRIVING_BYTES: usize = 128 * 1024 * 1024;
 pub trait Inbox: Send + Sync + 'static {
     /// Nothing more is read from that connection until this returns. `bytes` is the size on the wire.
     fn deliver(&self, from: Peer, message: Message, bytes: usize) -> impl Future<Output = ()> + Send;
+
+    /// Who pays for this peer's connection and frames.
+    fn account(&self, peer: Peer) -> Account {
+        match peer {
+            Peer::Server(server) => Account::Server(server),
+            Peer::Client(_) => Account::Strangers,
+        }
+    }
 
     /// A client's connection closed, after its last message was delivered.
     fn gone(&self, link: Link);

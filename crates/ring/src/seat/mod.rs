@@ -125,8 +125,6 @@ impl Seat {
             ToMember::Inquire { nonce } => self.on_inquire(step, from, epoch, nonce),
             ToMember::Standing(standing) => self.on_standing(step, from, epoch, *standing)?,
             ToMember::Fetched { head, parcels } => self.on_fetched(step, from, head, parcels)?,
-            // Any primary may be about to join.
-            _ if !step.is_primary(from) => {}
             ToMember::Fetch { head, above } => self.on_fetch(step, from, head, above),
             ToMember::Forward { update, guaranteed } if self.is_member() => {
                 self.on_forward(step, from, update, guaranteed)

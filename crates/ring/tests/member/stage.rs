@@ -5,6 +5,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use keel_machine::admission::Admission;
 use keel_machine::{Action, Context, Disk, Event, Input, Instant, Kept, Link, Machine, Notice, Now, Peer};
 use keel_machine::{Recovered, Ticket, Write};
 use keel_proof::content::ChunkId;
@@ -41,6 +42,7 @@ pub struct Stage {
     pub all_say_busy: bool,
     me: u32,
     member: Primary,
+    admission: Admission,
     sync: Option<Ticket>,
 }
 
@@ -99,6 +101,7 @@ impl Stage {
         let now = Now { instant: Instant::default(), time: DAWN };
         Self {
             member: boot(&peers, me, &log, now),
+            admission: Admission::new(Arc::clone(&peers.rules.directory)),
             synced: log.len(),
             actions: Vec::new(),
             disk_is_stuck: false,
@@ -160,7 +163,10 @@ impl Stage {
     }
 
     pub fn receive(&mut self, from: u32, message: ToRing) {
-        self.handle(Input::Message(Peer::Server(ServerId(from)), Message::Ring(message)));
+        let (from, message, now) = (Peer::Server(ServerId(from)), Message::Ring(message), self.now.instant);
+        if self.admission.admit(now, (from, self.admission.account(now, from)), &message, 0).is_ok() {
+            self.handle(Input::Message(from, message));
+        }
     }
 
     pub fn pulse(&mut self, from: u32, progress: Progress) {
@@ -187,6 +193,7 @@ impl Stage {
     }
 
     fn carry_out(&mut self, action: &Action) -> Option<Input> {
+        self.admission.observe(self.now.instant, action);
         match action {
             Action::Write(Write::Record(record)) => self.log.push(record.clone()),
             Action::Sync(ticket) => self.sync = Some(*ticket),

@@ -222,6 +222,7 @@ impl Sim {
                 self.say(Detail::Faults, format_args!("s{server} ring {ring}: s{member} failed a challenge"));
                 *self.rare.entry("found a member without a chunk").or_default() += 1;
             }
+            Notice::Recognised { .. } => {}
             Notice::SteppedDown => self.kill(server),
             Notice::FirstVote(ring, _) => {
                 self.say(Detail::Faults, format_args!("s{server} ring {ring}: votes"))

@@ -6,11 +6,13 @@ use std::time::Duration;
 
 use keel_adversary::Adversary;
 use keel_depot::Depot;
-use keel_machine::{Action, Context, Input, Instant, Machine, Now, Part};
+use keel_machine::admission::{Admission, Refusal};
+use keel_machine::{Action, Context, Input, Instant, Machine, Notice, Now, Part, Peer};
 use keel_proof::Role;
 use keel_ring::Primary;
 use keel_store::Job;
 use keel_tree::Holder;
+use keel_wire::Message;
 
 use super::disk::SimulatedDisk;
 use super::processor::{NetworkThreads, PartThread, Processors, connection_of};
@@ -39,6 +41,7 @@ pub enum Effect {
 pub struct Process {
     pub storage: Storage,
     context: Context,
+    admission: Admission,
     processors: Option<Processors>,
     network: NetworkThreads,
     threads: Vec<Thread>,
@@ -86,6 +89,7 @@ impl Process {
             threads: machines.into_iter().map(thread).collect(),
             processors: shape.processors,
             network: NetworkThreads::default(),
+            admission: Admission::new(context.directory.clone()),
             context,
             signer_free: now.instant,
             mail_time: dice.millis(0..2),
@@ -96,6 +100,9 @@ impl Process {
 
     pub fn run(&mut self, now: Now, task: Task, out: &mut Vec<Effect>) {
         match task {
+            Task::Input(part, Input::Message(from, message)) if from != Peer::Server(self.context.me) => {
+                self.admit(now, part, from, message, out);
+            }
             Task::Input(part, input) => self.receive(now, part, input, out),
             Task::Poll(part) => {
                 if let Some(at) = self.thread_of(part)
@@ -162,6 +169,25 @@ impl Process {
         }
     }
 
+    /// As the server's intake does. A message whose account is in debt comes again when the debt is paid.
+    fn admit(&mut self, now: Now, part: Part, from: Peer, message: Message, out: &mut Vec<Effect>) {
+        let account = self.admission.account(now.instant, from);
+        let wait = self.admission.opens(account).since(now.instant);
+        if !wait.is_zero() {
+            return out.push(Effect::Later(wait, Task::Input(part, Input::Message(from, message))));
+        }
+        let bytes = borsh::object_length(&message).expect("a message can be encoded");
+        match self.admission.admit(now.instant, (from, account), &message, bytes) {
+            Ok(()) => self.receive(now, part, Input::Message(from, message), out),
+            Err(Refusal::Unexpected) => {}
+            Err(Refusal::Offence(why)) => {
+                let caught = Action::Notice(Notice::Misbehaved { peer: from, why });
+                self.admission.observe(now.instant, &caught);
+                out.push(Effect::Outward(caught));
+            }
+        }
+    }
+
     fn handle(&mut self, now: Now, at: usize, input: Input, out: &mut Vec<Effect>) {
         if self.processors.is_some() {
             self.threads[at].timed.post(input);
@@ -204,6 +230,7 @@ impl Process {
     fn perform(&mut self, now: Now, at: usize, out: &mut Vec<Effect>) {
         let part = self.threads[at].part;
         for action in self.actions.drain(..) {
+            self.admission.observe(now.instant, &action);
             match action {
                 Action::Write(write) => self.storage.queue(part, Job::Write(write)),
                 Action::Sync(ticket) => self.storage.queue(part, Job::Sync(ticket)),

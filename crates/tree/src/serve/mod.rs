@@ -10,7 +10,8 @@ mod shown;
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use keel_machine::{Instant, Link, Snapshot};
+use keel_machine::{Action, Instant, Link, Notice, Peer, Snapshot};
+use keel_proof::catalog::{Record, user_key};
 use keel_proof::content::ChunkId;
 use keel_proof::map::MissingNode;
 use keel_proof::{Answer, Epoch, Found, Freshness, Head, Height, Invalid, Pass, ProjectId, PublicKey, Query};
@@ -115,7 +116,12 @@ impl Reads {
             return turn.decline(link, tag, Declined::NotHere(snapshot.lineage.since(Epoch(0)).to_vec()));
         }
         match denial(snapshot, Epoch(0), chunk.project, &pass.user) {
-            Ok(None) => self.contents.deliver(turn, chunk, Delivery { link, tag, span, answer: None }),
+            Ok(None) => {
+                if chunk.project != ProjectId::CATALOG {
+                    turn.recognise(link, pass.user);
+                }
+                self.contents.deliver(turn, chunk, Delivery { link, tag, span, answer: None });
+            }
             Ok(Some(answer)) => turn.reply(link, tag, Reply::Denied { answer, freshness: None }),
             Err(MissingNode(_)) => self.fail(turn, link, tag),
         }
@@ -190,6 +196,9 @@ impl Reads {
             return Ok(());
         }
         let (found, answer) = self.prove_to(turn, link, snapshot, read)?;
+        if is_known(snapshot, read, &found)? {
+            turn.recognise(link, read.pass.user);
+        }
         let content = if let Found::Version(Some(version)) = found { version.content } else { None };
         match (project, content.filter(|content| content.depth == 0), read.span) {
             (Some(project), Some(content), Some(span)) => {
@@ -242,9 +251,26 @@ fn accepts(read: &Read, head: &Head) -> bool {
     head.height >= read.floor && head.time >= read.not_before
 }
 
-fn check_pass(turn: &Turn, link: Link, pass: &Pass) -> Result<(), Invalid> {
+fn check_pass(turn: &mut Turn, link: Link, pass: &Pass) -> Result<(), Invalid> {
     let context = &turn.place.context;
-    context.verifier.pass(context.directory.cluster, &link.key, pass).map(drop)
+    let checked = context.verifier.pass(context.directory.cluster, &link.key, pass).map(drop);
+    checked.inspect_err(|why| {
+        turn.out.push(Action::Notice(Notice::Misbehaved { peer: Peer::Client(link), why: why.clone() }));
+    })
+}
+
+/// Whether a read that was not denied shows that its user is no stranger. Anyone may read the catalog, their
+/// own right and an outcome.
+fn is_known(snapshot: &Snapshot, read: &Read, found: &Found) -> Result<bool, MissingNode> {
+    Ok(match (read.query.project(), found) {
+        (Some(ProjectId::CATALOG), _) => {
+            let enrolment = snapshot.state.latest(&user_key(&read.pass.user))?;
+            let record = enrolment.and_then(|version| Record::from_metadata(&version.metadata));
+            matches!(record, Some(Record::User(user)) if !user.revoked)
+        }
+        (None, _) | (_, Found::Right(None)) => false,
+        (Some(_), _) => true,
+    })
 }
 
 fn check_size(query: &Query) -> Result<(), Invalid> {

@@ -1,0 +1,70 @@
+//! Tells a member whose connection this is, before the first update goes over it.
+//!
+//! A server gives all strangers one small allowance, and knows a user by a pass. Updates carry no pass, so the
+//! client also reads its user's own right in the project, which shows both the pass and the right.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use keel_machine::Instant;
+use keel_proof::{Height, Query, RingId, ServerId, Time};
+use keel_wire::depot::ToDepot;
+use keel_wire::reply::Reply;
+use keel_wire::ring::ToRing;
+use keel_wire::tree::{Read, ToTree};
+use keel_wire::{Message, Tag};
+
+use super::{Call, Operation, Output};
+
+/// No errand has this tag.
+pub const INTRODUCTION: Tag = Tag(0);
+
+/// When to repeat an introduction that has had no answer.
+const RETRY: Duration = Duration::from_secs(2);
+/// When to repeat one that has. Its user may have had no right, and a server remembers only so many keys.
+const REFRESH: Duration = Duration::from_secs(60);
+
+#[derive(Default)]
+pub(super) struct Introductions {
+    due: BTreeMap<(ServerId, RingId), Instant>,
+}
+
+impl Introductions {
+    /// The introduction that must go ahead of this output of this call, if one is due.
+    pub fn before(&mut self, now: Instant, call: &Call, output: &Output) -> Option<Output> {
+        let Output::Send(server, message) = output else { return None };
+        let (ring, epoch) = match message {
+            Message::Ring(ToRing::Submit { asker, .. } | ToRing::Await { asker, .. }) => {
+                (asker.ring, asker.epoch)
+            }
+            Message::Depot(ToDepot::Upload(uploader, _)) => (uploader.ring, uploader.epoch),
+            _ => return None,
+        };
+        let project = match &call.operation {
+            Operation::Update(prepared) => prepared.request().key.project,
+            Operation::Stock { key, .. } | Operation::Claim { key, .. } => key.project,
+            Operation::Read { .. } | Operation::Recall { .. } | Operation::Fetch { .. } => return None,
+        };
+        let due = self.due.entry((*server, ring)).or_default();
+        if now < *due {
+            return None;
+        }
+        *due = now + RETRY;
+        let (tag, pass, floor, not_before) = (INTRODUCTION, call.session.pass(), Height(0), Time(0));
+        let query = Query::Right(project, pass.user);
+        let read = Read { tag, pass, ring, epoch, floor, not_before, nonce: None, query, span: None };
+        Some(Output::Send(*server, Message::Tree(ToTree::Read(Box::new(read)))))
+    }
+
+    /// The answer is not verified, since it only decides when to ask this same server again.
+    pub fn hear(&mut self, now: Instant, from: ServerId, reply: &Reply) {
+        if let Reply::Answer { answer, .. } = reply {
+            self.due.entry((from, answer.certificate.head.ring)).and_modify(|due| *due = now + REFRESH);
+        }
+    }
+
+    /// The server may have restarted.
+    pub fn forget(&mut self, server: ServerId) {
+        self.due.retain(|(known, _), _| *known != server);
+    }
+}

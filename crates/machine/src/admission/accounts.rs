@@ -1,0 +1,130 @@
+//! Who pays for a peer's messages, and how much each payer may use.
+//!
+//! Servers and known users have no fixed limit: they share each part's thread fairly, so a lone heavy user can
+//! have all of it. Keys and connections are free, so all other clients share three limited accounts.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use keel_proof::{PublicKey, ServerId};
+
+use crate::flow::{BanList, RateLimit};
+use crate::{Instant, Link, Peer};
+
+/// Allowances, in processor time a second.
+const ALLOWANCE: Duration = Duration::from_millis(200);
+const THROTTLED_ALLOWANCE: Duration = Duration::from_millis(10);
+const BURST_MS: u64 = 500;
+
+/// How long after its last offence a peer is throttled. A throttled member can still vote in a quiet ring.
+const THROTTLE: Duration = Duration::from_secs(10);
+
+/// What a connection may use as a newcomer: enough to look up a project, and to show a right in it.
+const WELCOME: Duration = Duration::from_millis(2);
+
+/// At least this many of the most recently active connection keys are remembered with their users.
+const KNOWN_KEYS: usize = 16 * 1024;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Account {
+    Server(ServerId),
+    /// A user who is enrolled, or has a right in a project. It pays for every connection that shows its pass.
+    /// A connection that several users share is charged to the first.
+    User(PublicKey),
+    /// Connections that have cost little so far. They do not wait behind strangers who flood.
+    Newcomers,
+    Strangers,
+    /// Clients' connections that lately sent something invalid.
+    Offenders,
+}
+
+#[derive(Default)]
+pub(super) struct Accounts {
+    /// By the connection's key. When `users` is full, it replaces `earlier_users`.
+    users: BTreeMap<PublicKey, PublicKey>,
+    earlier_users: BTreeMap<PublicKey, PublicKey>,
+    /// What each open connection has used as a newcomer.
+    welcomed: BTreeMap<Link, Duration>,
+    throttled: BanList<Peer>,
+    limits: BTreeMap<Account, RateLimit<BURST_MS>>,
+}
+
+impl Accounts {
+    pub fn of(&self, now: Instant, peer: Peer) -> Account {
+        match peer {
+            Peer::Server(server) => Account::Server(server),
+            Peer::Client(_) if self.throttled.contains(now, peer) => Account::Offenders,
+            Peer::Client(link) => match self.user_of(link) {
+                Some(user) => Account::User(user),
+                None if self.welcomed.get(&link).is_none_or(|used| *used < WELCOME) => Account::Newcomers,
+                None => Account::Strangers,
+            },
+        }
+    }
+
+    fn user_of(&self, link: Link) -> Option<PublicKey> {
+        self.users.get(&link.key).or_else(|| self.earlier_users.get(&link.key)).copied()
+    }
+
+    pub fn recognise(&mut self, link: Link, user: PublicKey) {
+        if self.users.len() >= KNOWN_KEYS {
+            self.earlier_users = std::mem::take(&mut self.users);
+        }
+        self.users.entry(link.key).or_insert(user);
+    }
+
+    /// Notes that a connection is open. One that has closed may still be charged or blamed, and leaves no trace.
+    pub fn heard(&mut self, link: Link) {
+        self.welcomed.entry(link).or_default();
+    }
+
+    pub fn gone(&mut self, link: Link) {
+        self.welcomed.remove(&link);
+        self.throttled.lift(Peer::Client(link));
+    }
+
+    pub fn throttle(&mut self, now: Instant, peer: Peer) {
+        if !matches!(peer, Peer::Client(link) if !self.welcomed.contains_key(&link)) {
+            self.throttled.ban(now, peer, THROTTLE);
+        }
+    }
+
+    /// `None` if the account is not charged for the time that its messages take.
+    pub fn allowance(&self, now: Instant, account: Account) -> Option<Duration> {
+        match account {
+            Account::Server(server) => {
+                self.throttled.contains(now, Peer::Server(server)).then_some(THROTTLED_ALLOWANCE)
+            }
+            Account::User(_) => None,
+            Account::Newcomers | Account::Strangers => Some(ALLOWANCE),
+            Account::Offenders => Some(THROTTLED_ALLOWANCE),
+        }
+    }
+
+    pub fn charge(&mut self, now: Instant, peer: Peer, account: Account, cost: Duration) {
+        if let (Peer::Client(link), Account::Newcomers) = (peer, account) {
+            self.welcomed.entry(link).and_modify(|used| *used += cost);
+        }
+        if let Some(allowance) = self.allowance(now, account) {
+            self.spend(now, account, cost, allowance);
+        }
+    }
+
+    /// Deferred work escapes the fair sharing of a thread, so even a server in good standing has a limit on it.
+    pub fn charge_deferred(&mut self, now: Instant, server: ServerId, work: Duration) {
+        let account = Account::Server(server);
+        self.spend(now, account, work, self.allowance(now, account).unwrap_or(ALLOWANCE));
+    }
+
+    fn spend(&mut self, now: Instant, account: Account, cost: Duration, allowance: Duration) {
+        self.limits.entry(account).or_default().spend(
+            now,
+            cost.as_nanos() as u64,
+            allowance.as_nanos() as u64,
+        );
+    }
+
+    pub fn opens(&self, account: Account) -> Instant {
+        self.limits.get(&account).map(RateLimit::opens).unwrap_or_default()
+    }
+}

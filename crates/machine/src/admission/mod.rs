@@ -1,0 +1,155 @@
+//! The one check that every message from the network passes, before any signature is checked or any part sees it.
+//!
+//! - `table` says who may send each kind of message, how large it may be, and whether it must be an answer.
+//! - `accounts` says who pays for a message, and when that payer's next message may be read.
+//!
+//! Admission learns from what the parts do: the questions that they send, the epochs that they certify, the
+//! users that they recognise and the peers that they catch. It may learn of an epoch after the ring part does, so it
+//! refuses only what it knows to be wrong, and a ring still checks its own members before it counts a vote.
+
+mod accounts;
+mod table;
+#[cfg(test)]
+mod tests;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use keel_proof::{Directory, Invalid, Lineage, RingId, Role, ServerId};
+use keel_wire::Message;
+
+pub use self::accounts::Account;
+use self::accounts::Accounts;
+use self::table::{Row, Sender, Topic};
+use crate::{Action, Event, Instant, Link, Notice, Peer};
+
+/// Every asker has given up on an answer that takes longer than this.
+const ANSWER_TIME: Duration = Duration::from_secs(60);
+
+/// The processor time that it takes to receive, decode and queue a message, with some to spare.
+const PER_MESSAGE: Duration = Duration::from_micros(10);
+const PER_BYTE: Duration = Duration::from_nanos(5);
+
+pub struct Admission {
+    directory: Arc<Directory>,
+    lineages: BTreeMap<RingId, Lineage>,
+    /// Until when each server's answers on each topic are taken.
+    expected: BTreeMap<(ServerId, Topic), Instant>,
+    accounts: Accounts,
+}
+
+#[derive(Debug, PartialEq, Eq)]
+pub enum Refusal {
+    /// No honest peer sends this. The caller reports it as a [`Notice::Misbehaved`], which throttles the peer.
+    Offence(Invalid),
+    /// An honest server may send this if it is behind or ahead of us, or if we have restarted since we asked.
+    Unexpected,
+}
+
+impl Admission {
+    pub fn new(directory: Arc<Directory>) -> Self {
+        Self {
+            directory,
+            lineages: BTreeMap::new(),
+            expected: BTreeMap::new(),
+            accounts: Accounts::default(),
+        }
+    }
+
+    /// Who pays for this peer's next message.
+    pub fn account(&self, now: Instant, peer: Peer) -> Account {
+        self.accounts.of(now, peer)
+    }
+
+    /// The account's next message must wait until then.
+    pub fn opens(&self, account: Account) -> Instant {
+        self.accounts.opens(account)
+    }
+
+    /// Whether the account is to be [charged](Self::charge) for the time that its messages take.
+    pub fn is_limited(&self, now: Instant, account: Account) -> bool {
+        self.accounts.allowance(now, account).is_some()
+    }
+
+    /// Charges the account for receiving a message of this many bytes, and judges the message by the table.
+    pub fn admit(
+        &mut self,
+        now: Instant,
+        (from, account): (Peer, Account),
+        message: &Message,
+        bytes: usize,
+    ) -> Result<(), Refusal> {
+        let row = Row::of(message);
+        match from {
+            Peer::Client(link) => self.accounts.heard(link),
+            Peer::Server(server) => self.accounts.charge_deferred(now, server, row.deferred_work),
+        }
+        self.charge(now, (from, account), PER_MESSAGE + PER_BYTE * bytes as u32);
+        self.check_sender(from, row.sender)?;
+        if bytes > row.most_bytes {
+            return Err(Refusal::Offence(Invalid::Malformed("a message is too large for its kind")));
+        }
+        match (from, row.answers) {
+            (Peer::Server(server), Some(topic)) if !self.expects(now, server, topic) => {
+                Err(Refusal::Unexpected)
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// For the processor time that an admitted message took.
+    pub fn charge(&mut self, now: Instant, (from, account): (Peer, Account), cost: Duration) {
+        self.accounts.charge(now, from, account, cost);
+    }
+
+    pub fn gone(&mut self, link: Link) {
+        self.accounts.gone(link);
+    }
+
+    /// Must be shown every action of every part, before the action is carried out.
+    pub fn observe(&mut self, now: Instant, action: &Action) {
+        match action {
+            Action::Send(Peer::Server(to), message) => self.expect_answers(now, &[*to], message),
+            Action::Broadcast(to, message) => self.expect_answers(now, to, message),
+            Action::Tell(_, Event::Directory(directory)) => self.directory = Arc::clone(directory),
+            Action::Tell(_, Event::Certified { snapshot, .. }) => {
+                self.lineages.insert(snapshot.ring(), snapshot.lineage.clone());
+            }
+            Action::Tell(_, Event::Behind { lineage, .. }) => {
+                self.lineages.insert(lineage.ring(), lineage.clone());
+            }
+            Action::Notice(Notice::Recognised { link, user }) => self.accounts.recognise(*link, *user),
+            Action::Notice(Notice::Misbehaved { peer, .. }) => self.accounts.throttle(now, *peer),
+            _ => {}
+        }
+    }
+
+    fn expect_answers(&mut self, now: Instant, from: &[ServerId], question: &Message) {
+        if let Some(topic) = Row::of(question).asks {
+            self.expected.extend(from.iter().map(|server| ((*server, topic), now + ANSWER_TIME)));
+        }
+    }
+
+    fn expects(&self, now: Instant, server: ServerId, topic: Topic) -> bool {
+        self.expected.get(&(server, topic)).is_some_and(|until| now < *until)
+    }
+
+    fn check_sender(&self, from: Peer, allowed: Sender) -> Result<(), Refusal> {
+        let wrong_role = Refusal::Offence(Invalid::Malformed("a message from the wrong kind of peer"));
+        let Peer::Server(server) = from else {
+            return if matches!(allowed, Sender::Client) { Ok(()) } else { Err(wrong_role) };
+        };
+        match (allowed, self.directory.servers.get(&server).ok_or(Refusal::Unexpected)?.role) {
+            (Sender::Server, _) | (Sender::Secondary, Role::Secondary) | (Sender::Primary, Role::Primary) => {
+                Ok(())
+            }
+            (Sender::Member(ring, epoch), Role::Primary) => {
+                let committee = self.lineages.get(&ring).and_then(|lineage| lineage.committee_at(epoch));
+                let is_outsider = committee.is_some_and(|it| it.member(server).is_err());
+                if is_outsider { Err(Refusal::Unexpected) } else { Ok(()) }
+            }
+            _ => Err(wrong_role),
+        }
+    }
+}

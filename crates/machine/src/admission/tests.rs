@@ -1,0 +1,176 @@
+use keel_proof::{
+    Administrators, Epoch, Hash, Layout, PublicKey, SecretKey, Server, Site, SiteId, Time, View,
+};
+use keel_proof::{Height, VotingKeys};
+use keel_wire::Tag;
+use keel_wire::reply::{Declined, Reply};
+use keel_wire::ring::{Echo, Standing, ToMember, ToRing};
+use keel_wire::tree::{ToHolder, ToTree};
+
+use super::*;
+use crate::Part;
+
+const PRIMARY: Peer = Peer::Server(ServerId(0));
+const SECONDARY: Peer = Peer::Server(ServerId(5));
+const START: Instant = Instant(Duration::from_secs(100));
+const SURVEY: Message = Message::Ring(ToRing::Survey(Tag(0)));
+
+/// Five primaries, so that every ring of four leaves one out, and a secondary.
+fn admission() -> Admission {
+    let key = |purpose: &str, id: u32| SecretKey::from_seed(Hash::of("test", &(purpose, id)).0);
+    let server = |id: u32| Server {
+        id: ServerId(id),
+        name: id.to_string(),
+        site: SiteId(id as u16 % 5),
+        role: if id < 5 { Role::Primary } else { Role::Secondary },
+        address: String::new(),
+        identity: key("identity", id).public(),
+    };
+    let layout = Layout {
+        name: "test".into(),
+        time: Time(0),
+        administrators: Administrators { keys: [key("administrator", 0).public()].into(), threshold: 1 },
+        sites: (0..5)
+            .map(|id| Site { id: SiteId(id), name: id.to_string(), round_trips_ms: vec![] })
+            .collect(),
+        servers: (0..6).map(server).collect(),
+        voting: (0..5).map(|id| (ServerId(id), VotingKeys::make(|kind| key(kind, id)).public())).collect(),
+    };
+    Admission::new(Arc::new(Directory::new(layout.found().unwrap()).unwrap()))
+}
+
+fn link(number: u64) -> Link {
+    Link { number, key: PublicKey(Hash::of("test", &number).0) }
+}
+
+fn to_member(epoch: u64, message: ToMember) -> Message {
+    Message::Ring(ToRing::Member { ring: RingId::CATALOG, epoch: Epoch(epoch), message })
+}
+
+fn standing() -> Message {
+    let (nonce, successions, certificate, lock, your_votes, your_view_change) = Default::default();
+    let standing = Standing { nonce, successions, certificate, lock, your_votes, your_view_change };
+    to_member(0, ToMember::Standing(Box::new(standing)))
+}
+
+fn pulse() -> Message {
+    Message::Ring(ToRing::Pulse(Vec::new(), Echo::default()))
+}
+
+impl Admission {
+    fn judge(&mut self, now: Instant, from: Peer, message: &Message) -> Result<(), Refusal> {
+        self.admit(now, (from, self.account(now, from)), message, 100)
+    }
+
+    /// How many of these messages are admitted in ten seconds, if each takes 100 µs to handle, and a new one is
+    /// there every 100 µs.
+    fn flood(&mut self, from: Instant, sender: impl Fn(u64) -> Peer, message: &Message) -> usize {
+        let cost = Duration::from_micros(100);
+        let is_admitted = |step: &u32| {
+            let (now, peer) = (from + cost * *step, sender((*step).into()));
+            let account = self.account(now, peer);
+            let is_admitted = self.opens(account) <= now && self.judge(now, peer, message).is_ok();
+            self.charge(now, (peer, account), if is_admitted { cost } else { Duration::ZERO });
+            is_admitted
+        };
+        (0..100_000).filter(is_admitted).count()
+    }
+}
+
+#[test]
+fn what_a_role_never_sends_is_an_offence() {
+    let follow = ToHolder::Follow { held: Some(Height(0)), mend: false };
+    let follow = |ring| Message::Tree(ToTree::Holder { ring, message: follow.clone() });
+    let client = Peer::Client(link(0));
+    for (message, allowed) in [
+        (SURVEY, &[client][..]),
+        (pulse(), &[PRIMARY]),
+        (standing(), &[PRIMARY]),
+        (to_member(0, ToMember::Complain(View(1))), &[PRIMARY]),
+        (follow(RingId(1)), &[SECONDARY]),
+        (follow(RingId::CATALOG), &[PRIMARY, SECONDARY]),
+        (Message::Reply(Tag(0), Reply::Declined(Declined::Busy)), &[]),
+    ] {
+        for from in [client, SECONDARY, PRIMARY] {
+            let is_offence = matches!(admission().judge(START, from, &message), Err(Refusal::Offence(_)));
+            assert_eq!(is_offence, !allowed.contains(&from), "{message:?} from {from:?}");
+        }
+    }
+}
+
+#[test]
+fn a_message_too_large_for_its_kind_is_an_offence() {
+    let refused = admission().admit(START, (PRIMARY, Account::Server(ServerId(0))), &pulse(), 1 << 20);
+    assert!(matches!(refused, Err(Refusal::Offence(_))));
+}
+
+#[test]
+fn an_answer_is_taken_only_from_a_server_that_was_lately_asked() {
+    let mut admission = admission();
+    assert_eq!(admission.judge(START, PRIMARY, &standing()), Err(Refusal::Unexpected));
+    admission
+        .observe(START, &Action::Send(PRIMARY, to_member(0, ToMember::Inquire { nonce: Hash::default() })));
+    assert_eq!(admission.judge(START, PRIMARY, &standing()), Ok(()));
+    assert_eq!(admission.judge(START, Peer::Server(ServerId(1)), &standing()), Err(Refusal::Unexpected));
+    assert_eq!(admission.judge(START + ANSWER_TIME, PRIMARY, &standing()), Err(Refusal::Unexpected));
+}
+
+#[test]
+fn a_primary_outside_a_ring_is_not_heard_there_but_may_be_an_epoch_ahead() {
+    let mut admission = admission();
+    let lineage = admission.directory.lineage(RingId::CATALOG).unwrap();
+    let outsider = (0..5).map(ServerId).find(|id| lineage.committee().member(*id).is_err()).unwrap();
+    admission.observe(START, &Action::Tell(Part::Tree, Event::Behind { lineage, damaged: false }));
+    let mut complain = |epoch| {
+        admission.judge(START, Peer::Server(outsider), &to_member(epoch, ToMember::Complain(View(1))))
+    };
+    assert_eq!([complain(0), complain(1)], [Err(Refusal::Unexpected), Ok(())]);
+}
+
+#[test]
+fn a_server_that_is_no_longer_listed_is_not_heard() {
+    let mut admission = admission();
+    let mut directory = (*admission.directory).clone();
+    directory.servers.remove(&ServerId(0));
+    admission.observe(START, &Action::Tell(Part::Ring, Event::Directory(Arc::new(directory))));
+    assert_eq!(admission.judge(START, PRIMARY, &pulse()), Err(Refusal::Unexpected));
+}
+
+#[test]
+fn a_peer_that_is_caught_is_throttled_and_later_forgiven() {
+    let client = Peer::Client(link(0));
+    for (peer, message) in [(PRIMARY, pulse()), (client, SURVEY)] {
+        let mut admission = admission();
+        admission.observe(START, &Action::Notice(Notice::Recognised { link: link(0), user: link(1).key }));
+        admission.judge(START, peer, &message).unwrap();
+        admission.observe(START, &Action::Notice(Notice::Misbehaved { peer, why: Invalid::Signature }));
+        assert!((500..1000).contains(&admission.flood(START, |_| peer, &message)));
+        assert_eq!(admission.flood(START + ANSWER_TIME, |_| peer, &message), 100_000);
+    }
+}
+
+#[test]
+fn strangers_share_one_allowance_and_leave_newcomers_and_users_theirs() {
+    let mut admission = admission();
+    assert!(admission.flood(START, |step| Peer::Client(link(step % 50)), &SURVEY) < 21_000);
+    assert_eq!(admission.account(START, Peer::Client(link(0))), Account::Strangers);
+    assert_eq!(admission.account(START, Peer::Client(link(50))), Account::Newcomers);
+    assert!(admission.opens(Account::Newcomers) < admission.opens(Account::Strangers));
+
+    let user = link(99).key;
+    admission.observe(START, &Action::Notice(Notice::Recognised { link: link(0), user }));
+    let second_connection = Peer::Client(Link { number: 77, ..link(0) });
+    assert_eq!(admission.account(START, second_connection), Account::User(user));
+    assert_eq!(admission.flood(START, |_| second_connection, &SURVEY), 100_000);
+}
+
+#[test]
+fn a_server_cannot_fill_the_signer_with_requests_to_attest() {
+    let (mut admission, mut taken) = (admission(), 0);
+    let attest = Message::Ring(ToRing::Attest { ring: RingId::CATALOG, nonce: Hash::default() });
+    while admission.opens(Account::Server(ServerId(5))) <= START && taken < 100_000 {
+        admission.judge(START, SECONDARY, &attest).unwrap();
+        taken += 1;
+    }
+    assert!((1000..10_000).contains(&taken));
+}
