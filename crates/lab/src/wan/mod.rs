@@ -1,6 +1,7 @@
 //! The wide area between the sites, in each of the ways that `--wan` offers, and an echo that measures it.
 
 mod builtin;
+mod command;
 mod echo;
 mod namespace;
 mod netem;

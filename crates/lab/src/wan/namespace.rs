@@ -4,12 +4,13 @@
 use std::fs::File;
 use std::os::fd::{AsFd, AsRawFd};
 use std::path::{Path, PathBuf};
-use std::process::{self, Command};
 use std::sync::atomic::{AtomicUsize, Ordering};
-use std::thread;
+use std::{process, thread};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use rustix::thread::{LinkNameSpaceType, move_into_link_name_space};
+
+use super::command::run;
 
 pub struct Namespace(File);
 
@@ -39,7 +40,6 @@ impl Namespace {
             .unwrap_or_else(|why| std::panic::resume_unwind(why))
     }
 
-    /// The command's words are split at spaces.
     pub fn run(&self, command: &str) -> Result<()> {
         self.inside(|| run(command))
     }
@@ -55,11 +55,4 @@ pub fn enter(namespace: &Path) -> Result<()> {
     File::open(namespace)
         .and_then(|file| Ok(move_into_link_name_space(file.as_fd(), Some(LinkNameSpaceType::Network))?))
         .with_context(|| format!("cannot enter the network namespace {}", namespace.display()))
-}
-
-fn run(command: &str) -> Result<()> {
-    let words: Vec<&str> = command.split(' ').collect();
-    let output = Command::new(words[0]).args(&words[1..]).output().with_context(|| format!("`{command}`"))?;
-    ensure!(output.status.success(), "`{command}`: {}", String::from_utf8_lossy(&output.stderr).trim());
-    Ok(())
 }

@@ -20,13 +20,14 @@ use super::lateness::Lateness;
 use super::site::{Output, Site, Transit};
 use crate::clock::Clock;
 use crate::plan::{BEFORE_THE_RUN, Node};
+use crate::wan::command;
 
 /// Other sites hand packets over without waking the thread, since those packets are not due for a whole
 /// one-way delay. The thread looks for them at least this often.
 const LONGEST_SLEEP: Duration = Duration::from_millis(1);
 
 /// A busy thread starts a round at most this often, so that a wake-up serves many packets.
-const SHORTEST_ROUND: Duration = Duration::from_micros(100);
+const SHORTEST_ROUND: Duration = Duration::from_micros(250);
 
 /// Of one device, so that no host's flood keeps other packets waiting.
 const READS_PER_ROUND: usize = 256;
@@ -62,8 +63,9 @@ pub struct Device {
 
 impl Worker {
     pub fn run(mut self, state: &Mutex<State>) {
-        // The shaper stands for wires, which never wait for a core. If this is refused, its lateness shows that.
-        rustix::process::setpriority_process(Some(rustix::thread::gettid()), -20).ok();
+        // The shaper stands for wires, which never wait for a core. Where real-time priority is refused, the
+        // shaper runs without it, and its lateness says whether that mattered.
+        command::run(&format!("chrt --fifo --pid 1 {}", rustix::thread::gettid().as_raw_pid())).ok();
         if let Err(failure) = self.run_until_stopped(state) {
             state.lock().failure = Some(failure);
         }
@@ -73,7 +75,8 @@ impl Worker {
         let (mut buffer, mut head) = (vec![0; READ_BYTES], Vec::new());
         let mut deadline = Duration::ZERO;
         while !self.shared.is_stopping.load(Ordering::Relaxed) {
-            self.wait_for_packets(deadline)?;
+            let idle = self.wait_for_packets(deadline)?;
+            self.devices.values_mut().for_each(|device| device.empty_at += idle);
             let began = self.now();
             let mut state = state.lock();
             self.read(&mut state.site, &mut buffer)?;
@@ -86,11 +89,13 @@ impl Worker {
         Ok(())
     }
 
-    fn wait_for_packets(&self, deadline: Duration) -> Result<()> {
+    /// Returns for how long no device had a packet. Any time past the deadline was spent waiting for a core.
+    fn wait_for_packets(&self, deadline: Duration) -> Result<Duration> {
+        let began = self.now();
         let mut devices: Vec<_> =
             self.devices.values().map(|device| PollFd::new(&device.tun, PollFlags::IN)).collect();
-        match poll(&mut devices, Some(&deadline.saturating_sub(self.now()).try_into()?)) {
-            Ok(_) | Err(Errno::INTR) => Ok(()),
+        match poll(&mut devices, Some(&deadline.saturating_sub(began).try_into()?)) {
+            Ok(_) | Err(Errno::INTR) => Ok(self.now().min(deadline).saturating_sub(began)),
             Err(error) => Err(error).context("cannot wait for packets"),
         }
     }
@@ -105,10 +110,8 @@ impl Worker {
                     break;
                 }
                 let bytes = Bytes::copy_from_slice(&buffer[..read.context("cannot read a packet")?]);
-                // A packet ends the thread's sleep, so only the time beyond a whole sleep is put down as waiting.
-                let unread = (now - device.empty_at).saturating_sub(LONGEST_SLEEP);
                 if let Some(burst) = Burst::parse(bytes) {
-                    site.accept(now, Transit::new(*node, burst, unread));
+                    site.accept(now, Transit::new(*node, burst, now - device.empty_at));
                 }
             }
         }
