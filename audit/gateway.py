@@ -1,6 +1,7 @@
 """Drives `keel s3` with boto3, on the same files as the `keel` command, and records what was sent and what came back.
 
-The buckets have versioning enabled, so that every answer names Keel's version. The SDK retries as it likes.
+The buckets have versioning enabled, so that every answer names Keel's version. The SDK retries as it likes,
+and each call must still apply at most once.
 """
 
 import json
@@ -28,7 +29,7 @@ class Gateway:
         with socket.create_server(("127.0.0.1", 0)) as probe:
             address = "{}:{}".format(*probe.getsockname())
         self.command = ["keel", "--json", "s3", "--listen", address, *(["--max-stale", str(stale)] if stale else [])]
-        self.profile, self.stale, self.lives, self.call = profile, stale, 0, threading.local()
+        self.profile, self.stale, self.call = profile, stale, threading.local()
         self.start()
         config = Config(retries={"mode": "standard", "total_max_attempts": 5}, s3={"addressing_style": "path"})
         self.s3 = boto3.Session().client(
@@ -49,7 +50,6 @@ class Gateway:
     def kill(self):
         self.process.kill()
         self.process.communicate()
-        self.lives += 1
 
     def restart(self):
         self.kill()
@@ -69,7 +69,7 @@ class Client:
 
     def call(self, op, file, method, **arguments):
         """Gives the line, the HTTP status, which is None if nothing came, and the response."""
-        line, lives = {**self.user.begin(op, file, "boto3"), "start_us": now_us()}, self.gateway.lives
+        line = {**self.user.begin(op, file, "boto3"), "start_us": now_us()}
         try:
             response = method(Bucket=file[0], Key=file[1], **arguments)
             if "Body" in response:
@@ -79,7 +79,7 @@ class Client:
         except (BotoCoreError, HTTPError) as error:
             response, line["error"] = {"ResponseMetadata": {}}, str(error)
         status = response["ResponseMetadata"].get("HTTPStatusCode")
-        line.update(end_us=now_us(), status=status, attempts=self.gateway.call.attempts, gateways=1 + self.gateway.lives - lives)
+        line.update(end_us=now_us(), status=status, attempts=self.gateway.call.attempts)
         return line, status, response
 
     def write(self, op, file, method, about, **arguments):
@@ -190,7 +190,7 @@ def take_turns(client, buckets, dice, until):
 
 
 def relay(client, buckets, dice, until):
-    """Each gateway saves once, and the next reads that back. A split parts these first files from a bucket's settings."""
+    """Each gateway saves once, and the next reads that back."""
     while time.monotonic() < until:
         file = dice.choice(buckets), dice.choice(PATHS[:2])
         client.put(file, dice.randbytes(40))

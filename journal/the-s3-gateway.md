@@ -1,5 +1,9 @@
 # The S3 gateway
 
+**Decided:** the gateway keeps no state and no rules. Each S3 write is one *call* to the ring, which checks the right, applies it
+once and remembers its effect (`crates/proof/src/call.rs`, `crates/rules/src/{calls,rollback,uploads}.rs`). The first gateway kept
+these rules by convention. The sections marked *superseded* describe it, and [the last](#the-ring-keeps-the-rules) says why it went.
+
 What it does is in [docs/s3.md](../docs/s3.md). The options below were weighed by reasoning, except where they have figures.
 
 ## s3s 0.14 behind a filter
@@ -11,7 +15,7 @@ of s3s to trust. Reading its source showed two more things to guard: it takes a 
 chunks for a whole one, and it holds a chunk in memory however large it is. Each has a test. Whatever else the later
 releases fixed, we lack.
 
-## No state in the gateway
+## No state in the gateway (partly superseded)
 
 Parts could have been remembered in the gateway, with their chunks held by the members' leases. That saves an update
 for each part. But a part that was answered with 200 would be lost with the process, or with the lease. So uploads, parts
@@ -21,7 +25,7 @@ parts: five updates, one after another, where a PUT has one.
 Completing an upload makes new indexes over the parts' chunks. Grafting the parts' trees as they are would need no
 reads, but each copy of a copy would be deeper, and depth is bounded.
 
-## Versioning is a view
+## Versioning is a view (superseded)
 
 S3 can delete its newest version, and the one before becomes current. Keel's latest version only moves forward, and
 every promise about reads rests on that. Teaching the ring S3's rules would have put three states and null versions
@@ -33,9 +37,9 @@ Erasing a version that is not on top directly, with no restatement, looks simple
 may have just chosen that version to bring back.
 
 The delete with metadata nearly opened a hole. The catalog's records *are* metadata, and its rule let an enrolled user delete
-any path that held no record. They could have enrolled anyone. It was seen before it landed: `a_mark_cannot_smuggle_a_record_in`.
+any path that held no record. They could have enrolled anyone. It was seen before it landed: the test is now `a_call_cannot_smuggle_a_record_in`.
 
-## What a PUT must know about versioning
+## What a PUT must know about versioning (superseded)
 
 Its reply has a version id only if the bucket is versioned. The first gateway (`191c5c7`) made a fresh read of the state
 beside each save, on the guess that a read is quicker than a save and so free. It was not.
@@ -49,7 +53,7 @@ The likely reason is that the fresh read meets the save's own prepared head, and
 With notice, what was read at one head is right for the next 1.5 s of the ring's time. That also closed a race in which
 the reply and a later listing could disagree about a version's id.
 
-## Retries
+## Retries (superseded)
 
 A table of answered calls in the gateway would forget at a restart, and be unknown to the next gateway. So a hash of the
 SDK's id for the call is saved in the version, and a retry looks for it in the history. Only a write that has no outcome yet
@@ -62,3 +66,71 @@ is kept in memory, so that its retry can settle that one first.
   response. It hit one run of two, since the connection must be reused. The gateway now closes such a connection.
 - **s3fs raised `OSError` where programs expect `FileExistsError`.** It looks for a `<Condition>` element in the 412, which s3s
   cannot write. `front/quirks.rs` adds it.
+
+## The ring keeps the rules
+
+Trying the gateway as an attacker would showed seven faults with one cause. The ring knew nothing of S3's rules, so any other
+writer, a retry or a crash could break them.
+
+| the convention | how it broke |
+|---|---|
+| A label on a version hid another version. | `keel cp` copied the label to another file, and a later delete erased a version that nobody had deleted. |
+| Deleting a version saved one more. | With `--keep-versions 2`, deleting the newest of three evicted the oldest. |
+| Versioning was a hidden file. | Any writer could remove it. Deleting `null` then erased every version. |
+| A retry looked for its token in the history. | A delete that found nothing left no token. Attempts that raced through two gateways both applied: 27 times in 611. |
+| The gateway remembered a write that was in doubt. | Once that request had expired, the gateway answered 503 to its retries for ever. |
+| Completing an upload was a save and many deletes. | A second attempt saw some parts gone, and said `InvalidPart`. A completion and an abort both succeeded. |
+| Parts were hidden files, at the end of the project. | After a split they were in another ring than the object, so completing downloaded all of it. |
+
+Our wrong guess was that S3's rules would weigh on every member's execution, and a view in the gateway would be smaller. The rules
+come to 7 bytes in a version of an unversioned project. The gateway's source went from 3,641 lines to 3,267, and hidden files are gone
+from Keel. The whole grew, though: the ring's side is new code. No timings were taken, and the options below were weighed by reasoning.
+
+### A call's token
+
+| option | why not |
+|---|---|
+| Have every attempt sign the same request, so that the ring's outcomes do the work | The expiry and a resolved ETag differ between attempts, and outcomes are kept for minutes. |
+| Keep tokens in the file's history | Retention drops them, and a call that makes no version leaves none. |
+| A table by token, and a queue by expiry to prune it | Two inserts for each call. |
+| **A table by half hour and token** (chosen) | A lookup tries three keys, and a half hour is forgotten in one removal. An effect is kept for 60 to 90 minutes. |
+
+The table is the ring's and not the project's, like the outcomes, so both halves of a split have it and nothing needs dividing.
+It counts against no quota: its size is bounded by the rate of calls.
+
+Some attempts fail in the gateway, as when an ETag does not match, and the cause may be the first attempt's success. A read of the
+table would settle that. But a first attempt that was delayed could then apply after its retry had been told 412. So a retry that
+fails sends `Cancel`, which gets the first effect or else spends the token. A completion sends `Recall`, which spends nothing, since its
+token comes from its parts, and S3 lets a client try those again. A delayed completion can therefore still apply after a 412.
+
+### Removing the latest version
+
+| option | why not |
+|---|---|
+| Make the old version the latest again, under its old number | A reader who saw version 3 would then get version 2. Reads would go backward, and a stale condition on 2 would hold again. |
+| Move the old version out of the history, under a new number | The collector walks the latest versions first and the history second. It could miss the one that moved, and free its chunks. |
+| Save a copy as an ordinary version | It takes quota, and pushes another version past the limit by count. |
+| **A restoration** (chosen) | It takes the next number and stands for the old version, which stays where it is. The next save drops it. |
+
+So a rollback does use a number, and it is the limit by count that changed: each version notes how many numbers went to
+rollbacks, and the limit leaves those out. The gateway names the version that is to be current, and the ring checks that the latest is
+unchanged and that the named one is still kept. Versions between the two can only vanish, so that check is enough. For the ring
+to find the version itself, it would have to walk past any number of replaced `null` versions.
+
+One case is inexact. A version's age runs from the next version that is kept. If that is a replaced `null` version, a version that
+was restored and is then replaced again expires as if it had never been restored.
+
+### Uploads
+
+An upload and its parts are filed under the path of the file that they will become, so no split can part them from it. Ending an
+upload of 10,000 parts must not hold up a batch, so the map learnt to remove a range for the price of its two ends.
+
+The test of that found an older bug. A secondary replays several blocks without hashing in between. When a removal left the root with
+one child, the tree went on shrinking through every node that was still open, including those that an earlier block had opened. A member,
+which hashes each block, stopped sooner, and the two found different roots. Now only nodes of the present block count
+(`a_run_of_batches_ends_in_the_same_root_whether_or_not_each_is_hashed`).
+
+### What is still a convention
+
+Deleting a versioned bucket checks that S3 shows no version, and then removes the project. The ring checks only that no file is
+live, so an object that is both saved and deleted between the two goes with the bucket.

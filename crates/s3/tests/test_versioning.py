@@ -104,6 +104,7 @@ def test_deleting_the_newest_version_uncovers_the_one_before_as_it_was(user, buc
     bucket.delete_object(Key="a", VersionId=bucket.put("a", b"mistake")["VersionId"])
     assert bucket.head_object(Key="a") | {"ResponseMetadata": 0} == before | {"ResponseMetadata": 0}
     assert '"version":2' not in user.run("keel", "log", "--json", f"keel://{bucket.name}/a").decode()
+    assert "v1 again" in user.run("keel", "log", f"keel://{bucket.name}/a").decode()
     assert user.run("keel", "cat", f"keel://{bucket.name}/a") == noise(2 * MIB)
 
 

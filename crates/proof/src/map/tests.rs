@@ -235,3 +235,18 @@ fn a_lost_node_is_named() {
     assert_eq!(map.reader().get::<u32>(b"s", &[0; 4]), Err(MissingNode(leaf)));
     assert_eq!(Editor::new(&map).insert(b"s", &[0; 4], &0), Err(MissingNode(leaf)));
 }
+
+/// The last batch leaves the root with one child, which the batch before has opened and left with one child too.
+#[test]
+fn a_run_of_batches_ends_in_the_same_root_whether_or_not_each_is_hashed() {
+    let map = counted(&empty().0, 0..5000);
+    let (mut hashed, mut carried) = (map.clone(), Editor::new(&map));
+    for [first, past] in [[1, 4999], [4999, 5000]].map(|range| range.map(u32::to_be_bytes)) {
+        let mut editor = Editor::new(&hashed);
+        editor.remove_range(b"s", &first, &past).unwrap();
+        hashed = editor.finish().unwrap();
+        carried.remove_range(b"s", &first, &past).unwrap();
+        carried.number().unwrap();
+    }
+    assert_eq!(carried.finish().unwrap().root(), hashed.root());
+}

@@ -61,7 +61,14 @@ impl<'a> History<'a> {
 fn line(address: &Address, version: &Version) -> Line {
     let Version { number, author, request, time, content, .. } = version;
     let what = content.map_or("deleted".into(), |content| format!("{} bytes", content.size));
-    let text =
-        format!("v{number:<4} {}  {what:>19}  by {author:.8}  request {request:.16}", show::date(*time));
+    let again = match version.stack.restores.map(|restored| restored.number) {
+        Some(VersionNumber(0)) => "  absent again",
+        Some(original) => &format!("  v{original} again"),
+        None => "",
+    };
+    let text = format!(
+        "v{number:<4} {}  {what:>19}  by {author:.8}  request {request:.16}{again}",
+        show::date(*time)
+    );
     Line { text, json: show::version(address, version) }
 }

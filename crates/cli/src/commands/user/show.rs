@@ -80,6 +80,7 @@ pub fn version(address: &Address, version: &Version) -> Value {
         "url": address.url(),
         "path": address.path,
         "version": version.number.0,
+        "restores": version.stack.restores.map(|restored| restored.number.0),
         "kind": version.content.map(|_| Attributes::of_version(&address.path, version).kind.name()),
         "deleted": version.content.is_none(),
         "size": version.content.map(|content| content.size),
