@@ -138,9 +138,11 @@ fn repetitive_file() -> (Content, Vec<Chunk>) {
 #[test]
 fn a_copy_works_for_each_distinct_chunk_and_not_for_each_mention() {
     let (mut world, (content, chunks)) = (World::new(1), repetitive_file());
-    let entries =
-        (0..1001).map(|file| world.saving_chunks(&format!("file {file}"), content, &chunks)).collect();
-    world.certify(entries);
+    for batch in 0..11 {
+        let save = |file| world.saving_chunks(&format!("file {batch} {file}"), content, &chunks);
+        let entries = (0..91).map(save).collect();
+        world.certify(entries);
+    }
     world.wipe(MEMBER);
     copy(&mut world, false);
     // The files mention 3 million chunks. Each file costs a few lookups of its root.
