@@ -7,7 +7,7 @@ use std::{fmt, thread};
 
 use parking_lot::Mutex;
 
-use crate::{Detail, Report, Violation, storm};
+use crate::{Detail, Faults, Report, Violation, storm};
 
 #[derive(Default)]
 pub struct Summary {
@@ -20,11 +20,16 @@ pub struct Summary {
 }
 
 /// Calls `failed` as soon as a seed fails.
-pub fn batch(seeds: Range<u64>, threads: usize, failed: impl Fn(u64, &Violation) + Sync) -> Summary {
+pub fn batch(
+    seeds: Range<u64>,
+    faults: Faults,
+    threads: usize,
+    failed: impl Fn(u64, &Violation) + Sync,
+) -> Summary {
     let (seeds, summary) = (Mutex::new(seeds), Mutex::new(Summary::default()));
     let work = || {
         for seed in std::iter::from_fn(|| seeds.lock().next()) {
-            let report = storm(seed, Detail::Nothing);
+            let report = storm(seed, faults, Detail::Nothing);
             report.verdict.as_ref().inspect_err(|violation| failed(seed, violation)).ok();
             summary.lock().add(seed, report);
         }

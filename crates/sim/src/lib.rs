@@ -33,7 +33,7 @@ pub use check::{Verdict, Violation};
 pub use dice::Dice;
 pub use history::{Ask, Call, CallId, History, Moment, Told};
 pub use shape::{DAWN, Shape, key};
-pub use storm::{Report, storm};
+pub use storm::{Faults, Report, storm};
 pub use world::{
-    Backup, Capacity, Damage, Detail, Job, Node, Processors, Sim, SiteLink, Switchboard, Weather,
+    Backup, Capacity, Damage, Detail, Guise, Job, Node, Processors, Sim, SiteLink, Switchboard, Weather,
 };

@@ -5,7 +5,7 @@ use std::process::ExitCode;
 use std::time::Instant;
 
 use clap::{Parser, Subcommand};
-use keel_sim::{Detail, batch, storm, trial};
+use keel_sim::{Detail, Faults, batch, storm, trial};
 
 /// Runs simulated clusters through storms of faults, and checks every promise.
 #[derive(Parser)]
@@ -20,6 +20,9 @@ struct Arguments {
     /// Replay this one seed, and tell what happens in it.
     #[arg(long, conflicts_with_all = ["seeds", "from"])]
     seed: Option<u64>,
+    /// Which kinds of fault the storms have.
+    #[arg(long, default_value = "any")]
+    faults: Faults,
     /// How much to tell.
     #[arg(long, requires = "seed", default_value = "faults")]
     trace: Detail,
@@ -98,20 +101,21 @@ fn is_among(row: &str, wanted: &[String]) -> bool {
 }
 
 fn main() -> ExitCode {
-    let Arguments { seeds, from, seed, trace, threads, measure } = Arguments::parse();
+    let Arguments { seeds, from, seed, faults, trace, threads, measure } = Arguments::parse();
     let threads = threads.or(std::thread::available_parallelism().ok()).map_or(1, NonZero::get);
     let clean = if let Some(measure) = measure {
         measure.run(threads)
     } else if let Some(seed) = seed {
-        let report = storm(seed, trace);
+        let report = storm(seed, faults, trace);
         let verdict =
             report.verdict.as_ref().map_or_else(|broken| format!("BROKEN {broken}"), |()| "clean".into());
         println!("seed {seed}, {} updates, digest {:016x}: {verdict}", report.updates, report.digest);
         report.verdict.is_ok()
     } else {
         let (began, seeds) = (Instant::now(), from..from.saturating_add(seeds));
-        let summary =
-            batch(seeds, threads, |seed, broken| println!("--seed {seed}: {:.400}", broken.to_string()));
+        let summary = batch(seeds, faults, threads, |seed, broken| {
+            println!("--seed {seed}: {:.400}", broken.to_string())
+        });
         println!("{summary}, in {:.1?} on {threads} threads", began.elapsed());
         summary.failures.is_empty()
     };

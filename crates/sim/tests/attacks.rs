@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use keel_adversary::{Attack, Tally};
 use keel_client::core::Recency;
-use keel_proof::{Condition, Key, RingId, ServerId, SiteId};
-use keel_sim::{Ask, Call, Detail, Shape, Sim};
+use keel_proof::{Condition, Key, Outcome, RingId, ServerId, SiteId};
+use keel_sim::{Ask, Call, Detail, Guise, Shape, Sim};
 
 const RING: RingId = RingId(1);
 const STEP: Duration = Duration::from_millis(50);
@@ -121,4 +121,22 @@ fn a_liar_that_resigns_is_not_soon_back() {
 #[test]
 fn deceit_costs_time_only() {
     withstand_each(&[Attack::Lie, Attack::Equivocate, Attack::ReplayOld, Attack::Mutate]);
+}
+
+#[test]
+fn every_kind_of_message_is_forged_from_every_role_and_does_no_harm() {
+    let shape = Shape { spares: vec![SiteId(0)], ..Shape::tolerating(1) };
+    let [member, secondary, other_primary] = [ServerId(2), ServerId(4), shape.spare(0)].map(Guise::Server);
+    let guises = [member, secondary, other_primary, Guise::Writer, Guise::Stranger];
+    let mut sim = Sim::new(0, shape, Detail::Nothing);
+    sim.forge_as(&guises);
+    for round in 0..1000 {
+        let save = Ask::Save(sim.file("notes"), sim.dice.bytes(100).into(), Condition::Always);
+        assert!(matches!(sim.call(round % 4, save).outcome(), Some(Outcome::Saved(_))));
+        assert!(sim.call(round % 4, Ask::read(sim.file("notes"), Recency::Fresh)).told().is_some());
+        if guises.iter().all(|guise| sim.kinds_unforged(*guise) == 0) {
+            return assert_eq!(sim.check(), Ok(()));
+        }
+    }
+    panic!("kinds that were never forged: {:?}", guises.map(|guise| sim.kinds_unforged(guise)));
 }

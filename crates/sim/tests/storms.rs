@@ -1,6 +1,6 @@
 //! A fixed batch of seeds. `cargo xtask sim --seed S` tells the story of one that fails.
 
-use keel_sim::{Detail, batch, storm};
+use keel_sim::{Detail, Faults, batch, storm};
 
 /// If the batch stops reaching one of these, the storms have gone soft.
 const PATHS: [&str; 11] = [
@@ -17,10 +17,13 @@ const PATHS: [&str; 11] = [
     "voted again for a handover",
 ];
 
+fn threads() -> usize {
+    std::thread::available_parallelism().map_or(1, |cores| cores.get().min(8))
+}
+
 #[test]
 fn no_storm_breaks_a_promise() {
-    let threads = std::thread::available_parallelism().map_or(1, |cores| cores.get().min(8));
-    let summary = batch(0..160, threads, |_, _| {});
+    let summary = batch(0..160, Faults::Any, threads(), |_, _| {});
     assert!(summary.failures.is_empty(), "{:#?}", summary.failures);
     assert!(summary.updates >= 160 * 200);
     PATHS.iter().for_each(|path| assert!(summary.rare.contains_key(path), "no seed {path}:\n{summary}"));
@@ -28,8 +31,15 @@ fn no_storm_breaks_a_promise() {
 
 #[test]
 fn a_seed_replays_exactly() {
-    let reports = |()| (0..6).map(|seed| storm(seed, Detail::Nothing)).collect::<Vec<_>>();
+    let reports = |()| (0..6).map(|seed| storm(seed, Faults::Any, Detail::Nothing)).collect::<Vec<_>>();
     let [first, second] = [(); 2].map(reports);
     assert_eq!(first, second);
     assert_ne!(first[0].digest, first[1].digest);
+}
+
+#[test]
+fn no_forgery_breaks_a_promise_while_rings_split() {
+    let summary = batch(0..64, Faults::Forgeries, threads(), |_, _| {});
+    assert!(summary.failures.is_empty(), "{:#?}", summary.failures);
+    assert!(summary.rare["split off"] >= 32, "{summary}");
 }

@@ -10,10 +10,12 @@
 //! | forged data is never returned | `genuine` |
 //! | an update applies at most once, and only if its condition holds | `once` |
 //! | no honest member signs conflicting votes | `witness` |
+//! | an honest member with an intact disk keeps its voting key | `keys` |
 
 mod expiry;
 mod genuine;
 mod kept;
+mod keys;
 mod once;
 mod order;
 mod recency;
@@ -28,6 +30,7 @@ use std::fmt;
 use keel_proof::ServerId;
 
 pub use kept::{kept, receipt_is_earned, saved_chunks};
+pub use keys::LoggedKeys;
 pub use witness::Witness;
 
 use crate::Node;

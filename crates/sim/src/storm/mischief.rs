@@ -8,11 +8,12 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use keel_adversary::Attack;
-use keel_proof::{Key, ServerId};
+use keel_proof::{Key, ServerId, SiteId};
 use keel_wire::ring::{ToMember, ToRing};
 use keel_wire::{Lane, Message};
 
-use crate::{Backup, Damage, Dice, Node, Sim, Weather, key};
+use super::Faults;
+use crate::{Backup, Damage, Dice, Guise, Node, Sim, SiteLink, Weather, key};
 
 /// The ring makes a server wait twice as long for each new key, so more would outlast the run.
 const LOST_LOGS: u32 = 2;
@@ -30,7 +31,7 @@ pub struct Mischief {
     dice: Dice,
 }
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq)]
 enum Kind {
     Weather,
     Partition,
@@ -45,6 +46,8 @@ enum Kind {
     RollBack,
     Damage,
     Attack,
+    Forge,
+    Degrade,
     Twins,
     Move,
     Split,
@@ -57,23 +60,43 @@ enum Undo {
     Resume(ServerId),
     Clock(ServerId),
     SlowDisk(ServerId),
+    Degrade(SiteId),
     SplitTwins(Vec<Node>),
 }
 
 impl Mischief {
-    pub fn new(sim: &Sim, mut dice: Dice) -> Self {
+    pub fn new(sim: &mut Sim, faults: Faults, mut dice: Dice) -> Self {
+        let kinds = Self::draw_kinds(sim, faults, &mut dice);
+        if kinds.contains(&Kind::Forge) {
+            sim.overhear();
+        }
+        let faulty = sim.shape.twins.iter().map(|twin| (*twin, None)).collect();
+        let (lost_logs, backups, undos) = Default::default();
+        let mut mischief = Self { done: 0, kinds, faulty, lost_logs, backups, undos, dice };
+        if faults == Faults::Forgeries {
+            let liar = mischief.dice.pick(&sim.shape.primaries());
+            mischief.forge(sim, liar);
+        }
+        mischief
+    }
+
+    fn draw_kinds(sim: &Sim, faults: Faults, dice: &mut Dice) -> Vec<Kind> {
         use Kind::*;
+        let moves = sim.shape.spares.iter().flat_map(|_| [Move; 2]);
+        if faults == Faults::Forgeries {
+            return moves.chain([Split, Split, Crash, Crash, Partition]).collect();
+        }
         let all = [
             Weather, Partition, Selective, Crash, Blackout, Pause, Clock, SlowDisk, Redial, Wipe, RollBack,
             Damage, Attack,
         ];
         let mut kinds = dice.some(45, all.into_iter().chain([Attack, RollBack, Selective]));
         kinds.push(if sim.shape.twins.is_empty() { dice.pick(&[Crash, Partition]) } else { Twins });
-        kinds.extend(sim.shape.spares.iter().flat_map(|_| [Move; 2]));
+        kinds.extend(moves);
         kinds.extend(dice.some(30, [Split]).repeat(2));
-        let faulty = sim.shape.twins.iter().map(|twin| (*twin, None)).collect();
-        let (lost_logs, backups, undos) = Default::default();
-        Self { done: 0, kinds, faulty, lost_logs, backups, undos, dice }
+        kinds.extend(dice.some(40, [Forge]).repeat(2));
+        kinds.extend(sim.shape.links.map(|_| Degrade));
+        kinds
     }
 
     /// Starts one fault, which mostly lasts a moment and sometimes all of `longest`.
@@ -110,6 +133,8 @@ impl Mischief {
                 self.spoil_disk(sim, victim, kind).into_iter().collect()
             }
             Kind::Attack => self.attack(sim, victim),
+            Kind::Forge => self.forge(sim, victim),
+            Kind::Degrade => self.degrade(sim, victim),
             Kind::Twins => self.split_twins(sim),
             Kind::Move => self.move_seats(sim),
             Kind::Split => self.split(sim),
@@ -188,6 +213,7 @@ impl Mischief {
     }
 
     /// The operator splits a ring, at its middle or at one of the load's files. It may fail, or be interrupted.
+    /// Half the time a member crashes as it begins, and so may learn of the split only afterwards.
     fn split(&mut self, sim: &mut Sim) -> Vec<Undo> {
         if sim.rings().len() < sim.shape.rings().len() + SPLITS
             && (!sim.is_operating() || self.dice.percent(30))
@@ -201,6 +227,10 @@ impl Mischief {
                 let split = operator.plan_split(&operator.survey().await, ring, at)?;
                 operator.split(&vec![key("administrator", 0)], &[split]).await
             });
+            if self.dice.percent(50) {
+                let absentee = self.dice.pick(&sim.members(ring));
+                return vec![self.crash(sim, absentee)];
+            }
         }
         Vec::new()
     }
@@ -213,6 +243,13 @@ impl Mischief {
             straggler_percent: self.dice.pick(&[0, 1, 10]),
         });
         vec![Undo::Weather]
+    }
+
+    fn degrade(&mut self, sim: &mut Sim, victim: ServerId) -> Vec<Undo> {
+        let (site, mbit_s) =
+            (sim.directory.servers[&victim].site, self.dice.pick(&[None, Some(100), Some(10), Some(2)]));
+        sim.degrade(site, Some(SiteLink { mbit_s, loss_percent: self.dice.pick(&[0.0, 1.0, 10.0]) }));
+        vec![Undo::Degrade(site)]
     }
 
     fn partition(&mut self, sim: &mut Sim, victim: ServerId) -> Vec<Undo> {
@@ -317,14 +354,26 @@ impl Mischief {
             Attack::Mutate,
             Attack::Mutate,
         ]);
+        let gang = self.gang(sim, first);
+        sim.attack(&gang, attack);
+        Vec::new()
+    }
+
+    fn forge(&mut self, sim: &mut Sim, first: ServerId) -> Vec<Undo> {
+        let servers = self.gang(sim, first).into_iter().map(Guise::Server);
+        sim.forge_as(&Vec::from_iter(servers.chain([Guise::Writer, Guise::Stranger])));
+        Vec::new()
+    }
+
+    /// Servers that may lie from now on: `first` if f allows it, and some others.
+    fn gang(&mut self, sim: &mut Sim, first: ServerId) -> Vec<ServerId> {
         let mut gang = Vec::new();
         for wanted in [first].into_iter().chain(self.dice.some(30, sim.shape.servers())) {
             let server = self.affordable(sim, wanted);
             self.faulty.entry(server).and_modify(|since| *since = None);
             gang.extend((!gang.contains(&server)).then_some(server));
         }
-        sim.attack(&gang, attack);
-        Vec::new()
+        gang
     }
 }
 
@@ -337,6 +386,7 @@ impl Undo {
             Self::Start(server) => sim.start(server),
             Self::Resume(server) => sim.resume(server),
             Self::Clock(server) => sim.set_clock(server, 0),
+            Self::Degrade(site) => sim.degrade(site, None),
             Self::SlowDisk(server) => sim.slow_disk(server, Duration::ZERO),
         }
     }

@@ -14,7 +14,7 @@ use std::time::Duration;
 use keel_proof::{Op, Setting, SiteId};
 
 use crate::check::{Verdict, Violation};
-use crate::{Ask, Detail, Dice, Shape, Sim};
+use crate::{Ask, Capacity, Detail, Dice, Processors, Shape, Sim, SiteLink};
 use load::Load;
 use mischief::Mischief;
 
@@ -32,15 +32,25 @@ pub struct Report {
     pub recovery: Duration,
 }
 
+/// Which kinds of fault a storm has.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, clap::ValueEnum)]
+pub enum Faults {
+    /// Each seed draws about half of all kinds.
+    #[default]
+    Any,
+    /// Forgeries from the start, while rings split and move, and servers miss that.
+    Forgeries,
+}
+
 /// The same seed gives the same report. A panic anywhere is a violation.
-pub fn storm(seed: u64, detail: Detail) -> Report {
+pub fn storm(seed: u64, faults: Faults, detail: Detail) -> Report {
     let mut report =
         Report { verdict: Ok(()), digest: 0, rare: BTreeMap::new(), updates: 0, recovery: Duration::ZERO };
     report.verdict = without_panic(|| {
         let mut dice = Dice::new(seed);
         let mut sim = Sim::new(dice.within(0..u64::MAX), shape(&mut dice), detail);
         limit_history(&mut sim, &mut Dice::new(!seed));
-        rage(&mut sim, &mut dice);
+        rage(&mut sim, faults, &mut dice);
         let calm = sim.check().and_then(|()| calm::recover(&mut sim)).and_then(|recovery| {
             report.recovery = recovery;
             calm::keep_up(&mut sim)
@@ -72,6 +82,14 @@ fn shape(dice: &mut Dice) -> Shape {
         let sites = dice.shuffled((0..shape.sites() as u16).map(SiteId).collect());
         shape.spares = sites.into_iter().take(dice.pick(&[1, 1, 2])).collect();
     }
+    if dice.percent(30) {
+        let primary_mbit_s = dice.pick(&[None, Some(1000), Some(100)]);
+        let site = SiteLink { mbit_s: None, loss_percent: dice.pick(&[0.0, 0.01, 0.1]) };
+        shape.links = Some(Capacity { primary_mbit_s, site, ..Capacity::default() });
+    }
+    if dice.percent(30) {
+        shape.processors = Some(Processors { slowdown: dice.pick(&[1, 4, 16]) });
+    }
     shape
 }
 
@@ -86,9 +104,9 @@ fn limit_history(sim: &mut Sim, dice: &mut Dice) {
 }
 
 /// Users' bursts and faults, each at random times.
-fn rage(sim: &mut Sim, dice: &mut Dice) {
+fn rage(sim: &mut Sim, faults: Faults, dice: &mut Dice) {
     let length = dice.millis(3_000..8_000) * dice.pick(&[1, 1, 1, 3]);
-    let (mut load, mut mischief) = (Load::new(sim, dice.fork()), Mischief::new(sim, dice.fork()));
+    let (mut load, mut mischief) = (Load::new(sim, dice.fork()), Mischief::new(sim, faults, dice.fork()));
     let (mut next_burst, mut next_fault) = (sim.now(), sim.now() + dice.millis(0..500));
     let (burst_gap, fault_gap) = (length / 20, length / dice.within(2..12) as u32);
     while load.updates < UPDATES || mischief.done == 0 {

@@ -4,6 +4,7 @@ mod agenda;
 mod copies;
 mod disk;
 mod faults;
+mod forger;
 mod host;
 mod links;
 mod network;
@@ -21,25 +22,27 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use keel_client::Error;
-use keel_machine::{Action, Event, Input, Instant, Link, Notice, Now, Part, Peer, Snapshot};
+use keel_machine::{Action, Event, Input, Instant, Link, Notice, Now, Part, Peer, Snapshot, Write};
 use keel_proof::{Block, Directory, Head, Position, ProjectId, RingId, ServerId, Verifier};
 use keel_wire::Message;
 
 pub use disk::Damage;
 pub(crate) use disk::SimulatedDisk;
 pub use faults::Backup;
+pub use forger::Guise;
 pub use links::{Capacity, SiteLink};
 pub use network::{Node, Weather};
 pub use operator::{Job, Switchboard};
 pub use processor::Processors;
 pub use trace::Detail;
 
-use crate::check::{self, Suspects, Violation, Witness};
+use crate::check::{self, LoggedKeys, Suspects, Violation, Witness};
 use crate::history::{CallId, History, Told};
 use crate::shape::DAWN;
 use crate::{Dice, Shape};
 use agenda::Agenda;
 use copies::Copies;
+use forger::{Forger, is_forgers};
 use host::Host;
 use links::Links;
 use network::Network;
@@ -79,12 +82,14 @@ pub struct Sim {
     hosts: Vec<Host>,
     users: Vec<User>,
     operator: Option<AtWork>,
+    forger: Option<Forger>,
     /// The leader of the newest view that each server has begun in each ring.
     leaders: BTreeMap<(RingId, ServerId), ServerId>,
     /// Of each server's newest certificate in each ring.
     finals: BTreeMap<(RingId, ServerId), Position>,
     suspects: Suspects,
     witness: Witness,
+    logged_keys: LoggedKeys,
     violations: Vec<Violation>,
     trace: Trace,
 }
@@ -186,6 +191,10 @@ impl Sim {
                     let earned = check::receipt_is_earned(server, &self.hosts[host].disk, project, content);
                     self.violations.extend(earned.err());
                 }
+                Effect::Outward(Action::Write(Write::Record(record))) => {
+                    let kept = self.logged_keys.logged(server, &record, &self.witness, &self.suspects);
+                    self.violations.extend(kept.err());
+                }
                 Effect::Outward(_) => {}
             }
         }
@@ -227,6 +236,7 @@ impl Sim {
             Notice::FirstVote(ring, _) => {
                 self.say(Detail::Faults, format_args!("s{server} ring {ring}: votes"))
             }
+            Notice::Misbehaved { peer, .. } if is_forgers(peer) => {}
             Notice::Misbehaved { peer, why } => {
                 let accused = self.node(peer);
                 self.say(Detail::Faults, format_args!("s{server} accuses {accused}: {why}"));

@@ -59,6 +59,11 @@ impl Network {
     }
 }
 
+impl Node {
+    /// In the order of nodes.
+    pub(super) const FIRST: Self = Self::Server(ServerId(0));
+}
+
 impl fmt::Display for Node {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {

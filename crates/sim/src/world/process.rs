@@ -232,7 +232,10 @@ impl Process {
         for action in self.actions.drain(..) {
             self.admission.observe(now.instant, &action);
             match action {
-                Action::Write(write) => self.storage.queue(part, Job::Write(write)),
+                Action::Write(ref write) => {
+                    self.storage.queue(part, Job::Write(write.clone()));
+                    out.push(Effect::Outward(action));
+                }
                 Action::Sync(ticket) => self.storage.queue(part, Job::Sync(ticket)),
                 Action::Checkpoint(ticket, snapshots) => {
                     self.storage.queue(part, Job::Checkpoint(ticket, snapshots))

@@ -47,6 +47,8 @@ impl Sim {
             users: (0..=shape.all_sites() * shape.users_a_site).map(user).collect(),
             hosts,
             operator: None,
+            forger: None,
+            logged_keys: Default::default(),
             network: Network::new(dice.fork()),
             links: shape.links.map(|capacity| Links::new(capacity, dice.fork())),
             copies: Default::default(),

@@ -7,6 +7,7 @@ use keel_proof::{Role, SiteId};
 use keel_wire::reply::Reply;
 use keel_wire::{Lane, Message};
 
+use super::forger::is_forgers;
 use super::host::Side;
 use super::links::{End, Outcome, Route, Step};
 use super::{Detail, Happening, LOCAL_DELAY, Node, Sim};
@@ -28,6 +29,9 @@ pub type InTransit = (Envelope, Duration);
 
 impl Sim {
     pub(super) fn send(&mut self, from: Peer, side: Option<Side>, to: Peer, message: Message) {
+        if is_forgers(to) {
+            return;
+        }
         let (sender, receiver) = (self.node(from), self.node(to));
         let Some((here, there)) = self.end(sender).zip(self.end(receiver)) else { return };
         let delay = self.directory.delay(here.site, there.site).max(LOCAL_DELAY);
@@ -37,6 +41,7 @@ impl Sim {
         self.say(Detail::Messages, format_args!("{sender} {arrow} {receiver} {message:?}"));
         self.trace.mix((sender, receiver));
         let envelope = Envelope { from, side, to, message };
+        self.show_forger(&envelope);
         if let Some(late) = second {
             self.carry(route, envelope.clone(), late);
         }

@@ -1,0 +1,88 @@
+//! The genuine pieces that a forger has overheard, and the splicing of them into a message.
+
+use std::any::{Any, type_name};
+use std::collections::BTreeMap;
+
+use keel_wire::Message;
+
+use super::piece::{Piece, Visitor};
+use crate::{Dice, Node};
+
+/// How many different pieces of one type are kept from one sender.
+const SHELF: usize = 16;
+
+/// Each shelf is a `Vec` of the type that its key names, oldest first.
+#[derive(Default)]
+pub struct Archive(BTreeMap<(&'static str, Node), Box<dyn Any>>);
+
+struct Collector<'a> {
+    archive: &'a mut Archive,
+    sender: Node,
+    dice: &'a mut Dice,
+}
+
+struct Splicer<'a> {
+    archive: &'a Archive,
+    victim: Node,
+    /// The chance that each piece is replaced.
+    percent: u64,
+    dice: &'a mut Dice,
+}
+
+impl Archive {
+    pub fn collect(&mut self, sender: Node, message: &mut Message, dice: &mut Dice) {
+        message.visit_parts(&mut Collector { archive: self, sender, dice });
+    }
+
+    /// Replaces about this percentage of a message's pieces. The message stays of its kind.
+    pub fn splice(&self, message: &mut Message, victim: Node, percent: u64, dice: &mut Dice) {
+        message.visit_parts(&mut Splicer { archive: self, victim, percent, dice });
+    }
+
+    /// Half the time a piece that the victim itself sent, since a party trusts its own words most.
+    fn draw<T: Piece>(&self, victim: Node, dice: &mut Dice) -> Option<T> {
+        let name = type_name::<T>();
+        let of_victim = self.0.get(&(name, victim)).filter(|_| dice.percent(50));
+        let shelf = of_victim.or_else(|| {
+            let shelves = self.0.range((name, Node::FIRST)..).take_while(|((kept, _), _)| *kept == name);
+            dice.shuffled(shelves.map(|(_, shelf)| shelf).collect()).pop()
+        })?;
+        Some(dice.pick(shelf.downcast_ref::<Vec<T>>()?))
+    }
+}
+
+impl Visitor for Collector<'_> {
+    /// A full shelf loses one of its later pieces, so the earliest stay for the whole run.
+    fn visit<T: Piece>(&mut self, piece: &mut T) {
+        if !T::NAMES_A_KIND {
+            let shelf = self.archive.0.entry((type_name::<T>(), self.sender));
+            let shelf = shelf.or_insert_with(|| Box::new(Vec::<T>::new()));
+            let shelf = shelf.downcast_mut::<Vec<T>>().expect("a shelf holds the type that its key names");
+            if !shelf.contains(piece) {
+                if shelf.len() == SHELF {
+                    shelf.remove(SHELF / 4 + self.dice.below(SHELF - SHELF / 4));
+                }
+                shelf.push(piece.clone());
+            }
+        }
+        piece.visit_parts(self);
+    }
+}
+
+impl Visitor for Splicer<'_> {
+    /// A piece is replaced whole, or else built anew from parts.
+    fn visit<T: Piece>(&mut self, piece: &mut T) {
+        if T::NAMES_A_KIND || !self.dice.percent(self.percent) {
+            return piece.visit_parts(self);
+        }
+        let is_whole = !T::HAS_PARTS || self.dice.percent(25);
+        if let Some(genuine) = is_whole.then(|| self.archive.draw(self.victim, self.dice)).flatten() {
+            *piece = genuine;
+        } else {
+            piece.refill(self.dice.below(4));
+            let percent = std::mem::replace(&mut self.percent, 100);
+            piece.visit_parts(self);
+            self.percent = percent;
+        }
+    }
+}

@@ -1,0 +1,177 @@
+//! An attack that sends any kind of message from any role, built from genuine pieces of other rings, epochs and times.
+//!
+//! The forger overhears the whole network, and is faster than it. It signs nothing but its own passes. Each forgery
+//! is a message that it has just overheard, with some pieces replaced, or a message of any kind made only of pieces.
+//!
+//! Bugs hide in rare moments. So the first few messages of a kind that a party gets about a ring each set off many forgeries, and
+//! the thousandth hardly ever does.
+
+mod archive;
+mod kind;
+mod piece;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use keel_machine::{Link, Peer};
+use keel_proof::{Pass, ServerId};
+
+use super::traffic::Envelope;
+use super::{Detail, Happening, Node, Sim};
+use crate::{Dice, key};
+use archive::Archive;
+use kind::{BLANKS, Kind, Subject};
+use piece::{Piece, Visitor, count_pieces};
+
+/// The nth message to one party on one subject sets off this many forgeries for each of its pieces, divided by n. Pieces
+/// beyond the most are not counted.
+const FORGERIES: u64 = 4;
+const MOST_PIECES: u64 = 32;
+
+/// A forgery arrives within this time.
+const HASTE: Duration = Duration::from_millis(10);
+
+/// The forger's connections are numbered from here, far above those of honest users.
+const FIRST_LINK: u64 = 1 << 40;
+
+/// Who a forgery comes from.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Guise {
+    /// A member, another primary or a secondary. It counts as a liar.
+    Server(ServerId),
+    /// A connection with the pass of a user who may write to every project.
+    Writer,
+    /// A connection with the pass of a key that nobody knows.
+    Stranger,
+}
+
+pub struct Forger {
+    senders: Vec<Sender>,
+    archive: Archive,
+    overheard: BTreeMap<(Node, Subject), u64>,
+    sent: BTreeSet<(Guise, Kind)>,
+    dice: Dice,
+}
+
+#[derive(Clone, Copy)]
+struct Sender {
+    guise: Guise,
+    peer: Peer,
+    pass: Option<Pass>,
+}
+
+/// Puts the forger's own pass in the place of any other, which is good only on its owner's connection.
+struct OwnPass(Pass);
+
+impl Sim {
+    /// From now on, genuine pieces are collected for [`Self::forge_as`].
+    pub fn overhear(&mut self) {
+        let (senders, archive, overheard, sent) = Default::default();
+        self.forger.get_or_insert_with(|| Forger {
+            senders,
+            archive,
+            overheard,
+            sent,
+            dice: self.dice.fork(),
+        });
+    }
+
+    /// From now on, forgeries come in these guises too.
+    pub fn forge_as(&mut self, guises: &[Guise]) {
+        self.tell_of(format_args!("forgeries come from {guises:?}"));
+        self.overhear();
+        for &guise in guises {
+            if let Guise::Server(server) = guise {
+                self.suspects.liars.insert(server);
+            }
+            let sender = self.sender(guise);
+            self.forger.iter_mut().for_each(|forger| forger.senders.push(sender));
+        }
+    }
+
+    /// How many kinds of message have not been forged in this guise.
+    pub fn kinds_unforged(&self, guise: Guise) -> usize {
+        BLANKS.len() - self.forger.iter().flat_map(|it| &it.sent).filter(|(by, _)| *by == guise).count()
+    }
+
+    pub(super) fn show_forger(&mut self, genuine: &Envelope) {
+        let Some(mut forger) = self.forger.take() else { return };
+        let mut message = genuine.message.clone();
+        let count = forger.overheard.entry((self.node(genuine.to), Subject::of(&mut message))).or_default();
+        *count += 1;
+        let forgeries = (FORGERIES * count_pieces(&mut message).min(MOST_PIECES)
+            + forger.dice.within(0..*count))
+            / *count;
+        if forgeries > 0 {
+            forger.archive.collect(self.node(genuine.from), &mut message, &mut forger.dice);
+        }
+        let is_for_a_liar = matches!(genuine.to, Peer::Server(server) if self.is_liar(server));
+        for _ in 0..if forger.senders.is_empty() || is_for_a_liar { 0 } else { forgeries } {
+            let forgery = self.forgery(&mut forger, genuine);
+            let Envelope { from, to, message, .. } = &forgery;
+            self.say(
+                Detail::Messages,
+                format_args!("{} => {} {message:?}", self.node(*from), self.node(*to)),
+            );
+            if from != to {
+                self.agenda.after(forger.dice.up_to(HASTE), Happening::Arrival(forgery));
+            }
+        }
+        self.forger = Some(forger);
+    }
+
+    fn forgery(&self, forger: &mut Forger, genuine: &Envelope) -> Envelope {
+        let Forger { senders, archive, sent, dice, .. } = forger;
+        let is_from_scratch = dice.percent(25);
+        let (mut message, percent) = match is_from_scratch {
+            true => (dice.pick(&BLANKS), 100),
+            false => (genuine.message.clone(), dice.pick(&[10, 30, 30, 50])),
+        };
+        let to = match dice.below(10) {
+            0 => Peer::Server(dice.pick(&self.shape.servers())),
+            1 => genuine.from,
+            _ => genuine.to,
+        };
+        let role = |peer| match peer {
+            Peer::Server(server) => self.directory.servers.get(&server).map(|server| server.role),
+            Peer::Client(_) => None,
+        };
+        let mut candidates = dice.shuffled(senders.iter().collect()).into_iter();
+        let in_its_role = candidates.clone().find(|sender| role(sender.peer) == role(genuine.from));
+        let sender = in_its_role.filter(|_| !is_from_scratch && dice.percent(80)).or(candidates.next());
+        let Sender { guise, peer: from, pass } = *sender.expect("the forger has a guise");
+        archive.splice(&mut message, self.node(to), percent, dice);
+        if let Some(pass) = pass.filter(|_| dice.percent(80)) {
+            message.visit_parts(&mut OwnPass(pass));
+        }
+        sent.insert((guise, Subject::of(&mut message).kind));
+        Envelope { from, side: None, to, message }
+    }
+
+    fn sender(&self, guise: Guise) -> Sender {
+        let (user, nth) = match guise {
+            Guise::Server(server) => return Sender { guise, peer: Peer::Server(server), pass: None },
+            Guise::Writer => (key("user", 1), 0),
+            Guise::Stranger => (key("stranger", 0), 1),
+        };
+        let link = Link { number: FIRST_LINK + u64::from(nth), key: key("forger's link", nth).public() };
+        Sender {
+            guise,
+            peer: Peer::Client(link),
+            pass: Some(Pass::new(&user, self.directory.cluster, &link.key)),
+        }
+    }
+}
+
+pub fn is_forgers(peer: Peer) -> bool {
+    matches!(peer, Peer::Client(link) if link.number >= FIRST_LINK)
+}
+
+impl Visitor for OwnPass {
+    fn visit<T: Piece>(&mut self, piece: &mut T) {
+        match (piece as &mut dyn std::any::Any).downcast_mut() {
+            Some(pass) => *pass = self.0,
+            None => piece.visit_parts(self),
+        }
+    }
+}

@@ -1,0 +1,248 @@
+//! How each message is taken apart. A new kind of message, or a new field, does not compile until it is listed here.
+
+use std::any::Any;
+use std::sync::Arc;
+
+use borsh::BorshDeserialize;
+use keel_proof::content::{ChunkId, Content, Slice};
+use keel_proof::{
+    Answer, Attestation, Blob, Block, Certificate, Entry, Epoch, Evidence, Freshness, Hash, Head,
+};
+use keel_proof::{Height, Mandate, Pass, ProjectId, Proof, Query, Quorum, Receipt, RequestKey, RingId, Seal};
+use keel_proof::{ServerId, SignedRequest, Succession, Time, View};
+use keel_wire::admin::{Holdings, Instruction, Report};
+use keel_wire::depot::{Challenge, Relay, Response, Step, ToDepot, Transfer, Uploader};
+use keel_wire::reply::{Declined, Reply};
+use keel_wire::ring::{
+    Asker, Echo, NewView, Parcel, Progress, Standing, ToMember, ToRing, Update, ViewChange, Vote,
+};
+use keel_wire::tree::{Purpose, Push, Read, Span, Tip, ToHolder, ToTree};
+use keel_wire::{Message, Tag};
+
+/// Of a longer list, only this many items are visited.
+const ITEMS: usize = 8;
+
+/// A message, or any part of one.
+pub trait Piece: Any + Clone + PartialEq + BorshDeserialize {
+    /// Whether this is one of the enums that together say what kind a message is.
+    const NAMES_A_KIND: bool = false;
+
+    /// False for what is signed or hashed as a whole, and for numbers.
+    const HAS_PARTS: bool = true;
+
+    fn visit_parts(&mut self, _: &mut impl Visitor) {}
+
+    /// Makes a list or an option hold this many blank items, or as many as it can.
+    fn refill(&mut self, _items: usize) {}
+}
+
+pub trait Visitor {
+    fn visit<T: Piece>(&mut self, piece: &mut T);
+
+    /// Called before the fields of an enum that [names a kind](Piece::NAMES_A_KIND).
+    fn kind(&mut self, _variant: &'static str) {}
+}
+
+/// The value whose bytes are all zero.
+pub fn blank<T: Piece>() -> T {
+    T::deserialize_reader(&mut std::io::repeat(0)).expect("zeros decode as any piece")
+}
+
+/// How many pieces that have no parts a message is made of.
+pub fn count_pieces(message: &mut Message) -> u64 {
+    struct Counter(u64);
+    impl Visitor for Counter {
+        fn visit<T: Piece>(&mut self, piece: &mut T) {
+            self.0 += u64::from(!T::HAS_PARTS);
+            piece.visit_parts(self);
+        }
+    }
+    let mut counter = Counter(0);
+    message.visit_parts(&mut counter);
+    counter.0
+}
+
+macro_rules! kinds {
+    ($($name:ident { $($variant:ident $(($($item:ident),*))? $({$($field:ident),*})?),* $(,)? })*) => {
+        #[cfg(test)]
+        pub const VARIANTS: &[&str] = &[$($(concat!(stringify!($name), "::", stringify!($variant))),*),*];
+
+        $(impl Piece for $name {
+            const NAMES_A_KIND: bool = true;
+
+            fn visit_parts(&mut self, visitor: &mut impl Visitor) {
+                match self {
+                    $(Self::$variant $(($($item),*))? $({$($field),*})? => {
+                        visitor.kind(concat!(stringify!($name), "::", stringify!($variant)));
+                        $($(visitor.visit($item);)*)?
+                        $($(visitor.visit($field);)*)?
+                    })*
+                }
+            }
+        })*
+    };
+}
+
+macro_rules! structures {
+    ($($name:ident {$($field:ident),*})*) => {
+        $(impl Piece for $name {
+            fn visit_parts(&mut self, visitor: &mut impl Visitor) {
+                let Self {$($field),*} = self;
+                $(visitor.visit($field);)*
+            }
+        })*
+    };
+}
+
+macro_rules! wholes {
+    ($($name:ty),* $(,)?) => {
+        $(impl Piece for $name {
+            const HAS_PARTS: bool = false;
+        })*
+    };
+}
+
+kinds! {
+    Message { Ring(message), Tree(message), Depot(message), Reply(tag, reply) }
+    ToRing {
+        Submit { asker, update },
+        Await { asker, request, early },
+        Attest { ring, nonce },
+        Member { ring, epoch, message },
+        Pulse(rings, echo),
+        Survey(tag),
+        Obey(tag, instruction),
+    }
+    ToMember {
+        Propose { view, parcel },
+        Vote(vote),
+        Forward { update, guaranteed },
+        Complain(view),
+        ViewChange { signed, lock },
+        NewView(new_view),
+        Fetch { head, above },
+        Fetched { head, parcels },
+        Inquire { nonce },
+        Standing(standing),
+        Hearsay(votes),
+        Evidence(evidence),
+    }
+    ToTree {
+        Read(read),
+        ReadChunk { tag, pass, ring, chunk, span },
+        Attested { ring, epoch, nonce, attestation },
+        Holder { ring, message },
+        Survey(tag),
+    }
+    ToHolder {
+        Follow { held, mend },
+        Push(push),
+        Compare(epoch),
+        Compared(tip),
+        Pin(epoch),
+        Pinned(tip),
+        FetchNodes { root, hashes },
+        Nodes { root, nodes },
+        FetchChunks(purpose, chunks),
+        Chunks(purpose, chunks),
+        Hurry(height),
+        Farewell,
+    }
+    ToDepot {
+        Upload(uploader, step),
+        Member { ring, chunk, message },
+        Challenge(tag, challenge),
+        Response(tag, response),
+    }
+    Step { Offer { hashes, source }, Put { relays, bytes }, Claim { content, source } }
+    Transfer { Push { bytes, relays }, Want { wait }, Here(bytes), Lack, Coming, Take, Taken }
+    Response { Slice(slice), Lack(height), NotYet }
+    Reply {
+        Answer { answer, freshness, slice },
+        Vote { view, head, seal, proof },
+        Denied { answer, freshness },
+        Slice(slice),
+        Stock { held, lacking },
+        Receipt(receipt),
+        Declined(why),
+        Report(report),
+        Holdings(holdings),
+    }
+    Declined { Busy, Behind(time), NoQuorum, NotHere(successions), NoContent, Full, NotWriter, Invalid(epoch, why) }
+}
+
+structures! {
+    Answer { successions, certificate, proof }
+    Asker { tag, ring, epoch }
+    Challenge { ring, chunk, offset, saved }
+    Entry { signed, receipts }
+    Instruction { ring, mandate, successions, prepared }
+    NewView { view, changes, base }
+    Parcel { block, contents }
+    Progress { ring, epoch, view, certified, fit, busy, stocked }
+    Push { blocks, tip, more }
+    Read { tag, pass, ring, epoch, floor, not_before, nonce, query, span }
+    Relay { from, to }
+    Standing { nonce, successions, certificate, lock, your_votes, your_view_change }
+    Tip { successions, certificate }
+    Update { entry, content }
+    Uploader { tag, pass, ring, epoch, project }
+}
+
+wholes! {
+    bool, u64, String, Attestation, Blob, Block, ChunkId, Content, Echo, Epoch, Evidence, Freshness, Hash, Head,
+    Height, Holdings, Mandate, Pass, ProjectId, Proof, Purpose, Query, Quorum, Receipt, Report, RequestKey, RingId,
+    Seal, ServerId, SignedRequest, Slice, Span, Succession, Tag, Time, View, ViewChange, Vote,
+}
+
+/// So that a lock can pass for a certificate, and a certificate for a lock.
+impl Piece for Certificate {
+    fn visit_parts(&mut self, visitor: &mut impl Visitor) {
+        visitor.visit(&mut self.0);
+    }
+}
+
+impl<T: Piece> Piece for Vec<T> {
+    fn visit_parts(&mut self, visitor: &mut impl Visitor) {
+        self.iter_mut().take(ITEMS).for_each(|item| visitor.visit(item));
+    }
+
+    fn refill(&mut self, items: usize) {
+        *self = vec![blank(); items];
+    }
+}
+
+impl<T: Piece> Piece for Option<T> {
+    fn visit_parts(&mut self, visitor: &mut impl Visitor) {
+        self.iter_mut().for_each(|item| visitor.visit(item));
+    }
+
+    fn refill(&mut self, items: usize) {
+        *self = (items > 0).then(blank);
+    }
+}
+
+impl<T: Piece> Piece for Box<T> {
+    const HAS_PARTS: bool = T::HAS_PARTS;
+
+    fn visit_parts(&mut self, visitor: &mut impl Visitor) {
+        (**self).visit_parts(visitor);
+    }
+}
+
+impl<T: Piece> Piece for Arc<T> {
+    const HAS_PARTS: bool = T::HAS_PARTS;
+
+    fn visit_parts(&mut self, visitor: &mut impl Visitor) {
+        if T::HAS_PARTS {
+            Arc::make_mut(self).visit_parts(visitor);
+        }
+    }
+}
+
+impl<A: Piece, B: Piece> Piece for (A, B) {
+    fn visit_parts(&mut self, visitor: &mut impl Visitor) {
+        visitor.visit(&mut self.0);
+        visitor.visit(&mut self.1);
+    }
+}
