@@ -14,7 +14,7 @@ use tokio::time::{sleep, timeout};
 use tokio_rustls::{TlsConnector, client::TlsStream};
 
 use crate::hello::{GREETING_BYTES, Hello, Welcome};
-use crate::outbox::Outbox;
+use crate::outbox::{Outbox, Pool};
 use crate::strands::Traffic;
 use crate::{Endpoint, Frame, LinkError, Meter, Refusal, entropy, frame, haul, socket, tls};
 
@@ -85,9 +85,10 @@ impl Strand {
         to: &Server,
         hello: Hello,
         traffic: Arc<Traffic>,
+        pool: &Arc<Pool>,
         on_event: OnEvent,
     ) -> Self {
-        let shared = Arc::<Shared>::default();
+        let shared = Arc::new(Shared { outbox: Outbox::sharing(pool), ..Shared::default() });
         let task = Task {
             shared: Arc::clone(&shared),
             address: to.address.clone(),
@@ -175,7 +176,7 @@ impl Task {
             return self.converse(stream).await;
         }
         let task = Arc::clone(self);
-        haul::run(async move {
+        haul::run(&haul::HAULERS, async move {
             haul::adopt(stream.get_mut().0)?;
             task.converse(stream).await
         })

@@ -18,6 +18,8 @@ pub struct Endpoint {
     key: PublicKey,
     pub(crate) credentials: Arc<Credentials>,
     meter: Arc<Meter>,
+    /// The most that may wait to be written to one link, if not the default.
+    pub(crate) unsent_bytes: Option<usize>,
 }
 
 /// Counts the open connections, and the bytes of frames without what TLS and TCP add.
@@ -44,7 +46,7 @@ impl Endpoint {
 
     fn new(cluster: ClusterId, key: &SecretKey, dialer: Dialer) -> Self {
         let credentials = Arc::new(Credentials::new(key));
-        Self { cluster, dialer, key: key.public(), credentials, meter: Arc::default() }
+        Self { cluster, dialer, key: key.public(), credentials, meter: Arc::default(), unsent_bytes: None }
     }
 
     /// A link that is dialled when it is first used. Must be called within a tokio runtime.

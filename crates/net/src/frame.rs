@@ -11,8 +11,8 @@ use crate::LinkError;
 
 pub(crate) const HEADER_BYTES: usize = 4;
 
-/// The most that is allocated on a client's word alone. For more, it first takes a share of a pool.
-pub(crate) const TRUSTED_BYTES: usize = 128 * 1024;
+/// A chunk up to this size is copied into its frame.
+const COPIED_BYTES: usize = 128 * 1024;
 
 /// An encoded message. Clones are cheap, so one encoding can go to many peers.
 #[derive(Clone, Debug)]
@@ -35,7 +35,7 @@ struct Head {
 impl Frame {
     /// `None` if the message is too large for any peer to accept.
     pub fn new(message: &Message) -> Option<Self> {
-        let tail = message.trailing_chunk().filter(|chunk| chunk.len() > TRUSTED_BYTES);
+        let tail = message.trailing_chunk().filter(|chunk| chunk.len() > COPIED_BYTES);
         let frame = Self::ending_in(message, tail.map(|chunk| chunk.0.clone()).unwrap_or_default())?;
         let tag = if let Message::Reply(tag, _) = message { Some(*tag) } else { None };
         Some(Self { tag, save_content_bytes: message.save_content_bytes(), ..frame })
@@ -87,8 +87,9 @@ impl io::Write for Head {
 }
 
 pub(crate) async fn read(reader: &mut (impl AsyncRead + Unpin), limit: usize) -> Result<Vec<u8>, LinkError> {
-    let length = read_length(reader, limit).await?;
-    read_body(reader, length).await
+    let (length, mut body) = (read_length(reader, limit).await?, Vec::new());
+    read_up_to(reader, &mut body, length).await?;
+    Ok(body)
 }
 
 pub(crate) async fn read_length(
@@ -99,18 +100,20 @@ pub(crate) async fn read_length(
     if length > limit { Err(LinkError::Oversized(length)) } else { Ok(length) }
 }
 
-pub(crate) async fn read_body(
+/// Reads until `body` has this length.
+pub(crate) async fn read_up_to(
     reader: &mut (impl AsyncRead + Unpin),
+    body: &mut Vec<u8>,
     length: usize,
-) -> Result<Vec<u8>, LinkError> {
-    let mut body = Vec::with_capacity(length);
+) -> Result<(), LinkError> {
+    body.reserve_exact(length - body.len());
     while body.len() < length {
         let missing = length - body.len();
-        if reader.read_buf(&mut (&mut body).limit(missing)).await? == 0 {
+        if reader.read_buf(&mut (&mut *body).limit(missing)).await? == 0 {
             return Err(LinkError::Closed);
         }
     }
-    Ok(body)
+    Ok(())
 }
 
 pub(crate) fn decode<T: BorshDeserialize>(body: &[u8]) -> Result<T, LinkError> {
@@ -129,7 +132,7 @@ mod tests {
 
     #[test]
     fn a_chunk_that_is_not_copied_makes_the_same_bytes() {
-        let bytes = Blob::from((0..2 * TRUSTED_BYTES).map(|at| (at % 251) as u8).collect::<Vec<_>>());
+        let bytes = Blob::from((0..2 * COPIED_BYTES).map(|at| (at % 251) as u8).collect::<Vec<_>>());
         let (ring, chunk) = (RingId(0), ChunkId { project: ProjectId(1), hash: Hash([2; 32]) });
         let pass = Pass::new(&crate::random_key(), ClusterId::default(), &PublicKey([4; 32]));
         let uploader = Uploader { tag: Tag(3), pass, ring, epoch: Epoch(0), project: chunk.project };
@@ -148,7 +151,7 @@ mod tests {
 
     #[tokio::test]
     async fn frames_are_read_one_at_a_time_whatever_their_size() {
-        let values = [vec![], vec![1u8; 3], vec![2; 5 * TRUSTED_BYTES], vec![3; 7]];
+        let values = [vec![], vec![1u8; 3], vec![2; 5 * COPIED_BYTES], vec![3; 7]];
         let stream: Vec<u8> = values.iter().flat_map(|value| Frame::of(value).unwrap().head).collect();
         let mut reader = stream.as_slice();
         for value in values {

@@ -1,10 +1,10 @@
-//! Threads for the further strands of bulk links, which carry the chunks of large files.
+//! Threads for what would hold up votes: the handshakes of those who dial us, and the further strands of bulk
+//! links, which carry the chunks of large files.
 //!
 //! A strand keeps a thread busy for milliseconds at a time, and eight can use several cores. The threads
 //! that carry votes and small reads are few on purpose, so the strands get their own. A process that moves
 //! no large file never starts them.
 
-use std::convert::Infallible;
 use std::num::NonZero;
 use std::os::fd::AsFd;
 use std::sync::LazyLock;
@@ -23,19 +23,27 @@ const MOST_THREADS: usize = 4;
 /// Their name. A panic there ends one connection, and nothing else.
 pub const BULK_THREAD: &str = "net-bulk";
 
-static HAULERS: LazyLock<io::Result<Runtime>> = LazyLock::new(|| {
+/// Likewise.
+pub const HANDSHAKE_THREAD: &str = "net-handshake";
+
+pub(crate) static GREETER: LazyLock<io::Result<Runtime>> = LazyLock::new(|| {
+    Builder::new_multi_thread().worker_threads(1).thread_name(HANDSHAKE_THREAD).enable_all().build()
+});
+
+pub(crate) static HAULERS: LazyLock<io::Result<Runtime>> = LazyLock::new(|| {
     let cores = thread::available_parallelism().map_or(1, NonZero::get);
     let threads = cores.div_ceil(2).min(MOST_THREADS);
     Builder::new_multi_thread().worker_threads(threads).thread_name(BULK_THREAD).enable_all().build()
 });
 
-/// Runs a connection on those threads, until it ends or this is dropped. It must [`adopt`] its socket.
-pub(crate) async fn run(
-    connection: impl Future<Output = Result<Infallible, LinkError>> + Send + 'static,
-) -> Result<Infallible, LinkError> {
-    let haulers = HAULERS.as_ref().map_err(|error| io::Error::from(error.kind()))?;
+/// Runs a connection on these threads, until it ends or this is dropped. It must [`adopt`] its socket.
+pub(crate) async fn run<T: Send + 'static>(
+    threads: &io::Result<Runtime>,
+    connection: impl Future<Output = Result<T, LinkError>> + Send + 'static,
+) -> Result<T, LinkError> {
+    let threads = threads.as_ref().map_err(|error| io::Error::from(error.kind()))?;
     let mut task = JoinSet::new();
-    task.spawn_on(connection, haulers.handle());
+    task.spawn_on(connection, threads.handle());
     task.join_next().await.and_then(Result::ok).unwrap_or(Err(LinkError::Closed))
 }
 

@@ -5,12 +5,12 @@ use std::sync::Arc;
 
 use keel_machine::Peer;
 use keel_proof::{Directory, Server, ServerId};
-use keel_wire::{Lane, Message};
+use keel_wire::{FRAME_BYTES, Lane, Message};
 use parking_lot::RwLock;
 use tokio::net::TcpListener;
 use tokio::runtime::Handle;
 
-use crate::accept::{Acceptor, Clients};
+use crate::accept::{Acceptor, Clients, Servers};
 use crate::{Dialled, Endpoint, Frame, Inbox, LinkError, LinkEvent, Meter, Wan};
 
 pub struct Network {
@@ -18,22 +18,47 @@ pub struct Network {
     runtime: Handle,
     directory: Arc<RwLock<Arc<Directory>>>,
     dialled: RwLock<HashMap<(ServerId, Lane), Dialled>>,
+    accepted: Arc<Servers>,
     clients: Arc<Clients>,
+    buffers: Buffers,
     wan: Option<Arc<dyn Wan>>,
+}
+
+/// Limits on the memory of frames, in bytes.
+#[derive(Clone, Copy)]
+pub struct Buffers {
+    /// For the frames that users are sending us. One user or server may have a quarter of this.
+    pub arriving: usize,
+    /// The largest frame that a client may send.
+    pub client_frame: usize,
+    /// For what waits to be written to one lane of one server.
+    pub unsent: usize,
+}
+
+impl Default for Buffers {
+    fn default() -> Self {
+        Self { arriving: 128 << 20, client_frame: FRAME_BYTES, unsent: 128 << 20 }
+    }
 }
 
 impl Network {
     /// Must be called within a tokio runtime, on which all links then run.
     pub fn new(endpoint: Endpoint, directory: Arc<Directory>, wan: Option<Arc<dyn Wan>>) -> Self {
         let directory = Arc::new(RwLock::new(directory));
-        let (dialled, clients) = Default::default();
-        Self { endpoint, runtime: Handle::current(), directory, dialled, clients, wan }
+        let (dialled, accepted, clients, buffers) = Default::default();
+        Self { endpoint, runtime: Handle::current(), directory, dialled, accepted, clients, buffers, wan }
+    }
+
+    pub fn with_buffers(mut self, buffers: Buffers) -> Self {
+        self.endpoint.unsent_bytes = Some(buffers.unsent);
+        Self { buffers, ..self }
     }
 
     /// Accepts connections in the background, for as long as the runtime lives.
     pub fn serve(&self, listener: TcpListener, inbox: Arc<impl Inbox>) {
-        let (directory, clients) = (Arc::clone(&self.directory), Arc::clone(&self.clients));
-        let acceptor = Acceptor::new(&self.endpoint, directory, clients, self.wan.clone(), inbox);
+        let (directory, peers) =
+            (Arc::clone(&self.directory), (Arc::clone(&self.accepted), Arc::clone(&self.clients)));
+        let acceptor = Acceptor::new(&self.endpoint, directory, peers, self.buffers, self.wan.clone(), inbox);
         self.runtime.spawn(Arc::new(acceptor).run(listener));
     }
 
@@ -54,10 +79,11 @@ impl Network {
         self.with_link(server, lane, Dialled::warm);
     }
 
-    /// Closes the links that we dialled to servers whose key or address is no longer listed.
+    /// Closes the links to and from the servers whose key or address is no longer listed.
     pub fn set_directory(&self, new: Arc<Directory>) {
         let old = std::mem::replace(&mut *self.directory.write(), Arc::clone(&new));
         self.dialled.write().retain(|(server, _), _| old.servers.get(server) == new.servers.get(server));
+        self.accepted.lock().retain(|(server, ..), _| old.servers.get(server) == new.servers.get(server));
     }
 
     /// Beyond this many connections of clients, new ones are refused. Beyond this many bytes of replies

@@ -13,6 +13,7 @@ use parking_lot::Mutex;
 
 use crate::dial::Strand;
 use crate::hello::Hello;
+use crate::outbox::Pool;
 use crate::{Endpoint, Frame, LinkEvent};
 
 pub(crate) const STRANDS: u8 = 1 + 8;
@@ -52,6 +53,8 @@ impl Dialled {
         on_event: impl FnMut(LinkEvent) + Send + 'static,
     ) -> Self {
         let (on_event, traffic) = (Arc::new(Mutex::new(on_event)), Arc::default());
+        let pool = Arc::<Pool>::default();
+        from.unsent_bytes.inspect(|most| pool.limit(*most));
         let spawn = |strand| {
             let on_event = Arc::clone(&on_event);
             let tell = move |event| {
@@ -59,7 +62,7 @@ impl Dialled {
                     on_event.lock()(event);
                 }
             };
-            Strand::spawn(from, to, Hello { strand, ..hello }, Arc::clone(&traffic), Box::new(tell))
+            Strand::spawn(from, to, Hello { strand, ..hello }, Arc::clone(&traffic), &pool, Box::new(tell))
         };
         let strands = (0..if hello.lane == Lane::Bulk { STRANDS } else { 1 }).map(spawn).collect();
         Self { strands, traffic, has_replies: hello.dialer.server.is_none() }

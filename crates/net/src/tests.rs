@@ -221,6 +221,33 @@ async fn an_oversized_or_malformed_frame_ends_only_its_own_connection() {
     }
 }
 
+#[tokio::test]
+async fn a_server_that_is_removed_loses_the_connections_that_it_dialled() {
+    let (cluster, listener) = Cluster::new();
+    let (network, mut received) = cluster.serve(listener, None);
+    let endpoint = Endpoint::server(cluster.directory.cluster, &cluster.keys[2], cluster.server(2));
+    let mut removed = Caller::new(&endpoint, cluster.server(0));
+    removed.link.send(&message(1, 0));
+    received.recv().await.unwrap();
+
+    let mut directory = (*cluster.directory).clone();
+    directory.servers.remove(&ServerId(2));
+    network.set_directory(Arc::new(directory));
+    assert_eq!(removed.next().await, Err(LinkError::Closed));
+    assert_eq!(removed.ask(2).await, Err(Refusal::Stranger(ServerId(2)).into()));
+}
+
+#[tokio::test]
+async fn strangers_cannot_take_every_place_for_a_connection() {
+    let (cluster, listener) = Cluster::new();
+    let (network, _) = cluster.serve(listener, None);
+    network.limit_clients(100, 1 << 20);
+    let mut hoard = Vec::new();
+    for _ in 0..150 {
+        assert_eq!(hoard.push_mut(cluster.client()).ask(1).await, Ok(message(1, 0)));
+    }
+}
+
 #[derive(Default)]
 struct Far {
     cut: AtomicBool,

@@ -3,6 +3,7 @@
 //! A secondary's shares add up to less than that, so it keeps within it. A primary's only size its caches and
 //! queues: it must hold what it has yet to certify and store, and let in every user who saves.
 
+use keel_net::Buffers;
 use keel_proof::Role;
 
 const MIB: u64 = 1 << 20;
@@ -15,6 +16,9 @@ const LEAST: u64 = 16 * MIB;
 
 /// About what the connection of a quiet client takes.
 const CLIENT_BYTES: u64 = 32 * 1024;
+
+/// Clients send a secondary nothing but reads.
+const READ_BYTES: usize = 16 * 1024;
 
 /// Huge pages spare a little CPU, and leave some 40 MB unused.
 const HUGE_PAGES_FROM: u64 = 512 * MIB;
@@ -31,6 +35,7 @@ pub(crate) struct Shares {
     pub blocks: usize,
     /// How many may be connected.
     pub clients: usize,
+    pub buffers: Buffers,
     pub huge_pages: bool,
 }
 
@@ -44,6 +49,7 @@ impl Shares {
                 queue: size(memory / 16),
                 blocks: usize::MAX,
                 clients: size(memory / CLIENT_BYTES),
+                buffers: Buffers::default(),
                 huge_pages: true,
             },
             Role::Secondary => {
@@ -54,6 +60,11 @@ impl Shares {
                     queue: size(2 * part),
                     blocks: size(3 * part),
                     clients: size(12 * part / CLIENT_BYTES),
+                    buffers: Buffers {
+                        arriving: size(8 * part),
+                        client_frame: READ_BYTES,
+                        unsent: size((4 * part).max(LEAST)),
+                    },
                     huge_pages: memory >= HUGE_PAGES_FROM,
                 }
             }

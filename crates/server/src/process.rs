@@ -39,7 +39,7 @@ pub(crate) fn report_panics(fatal: Sender<Error>) {
     panic::set_hook(Box::new(move |panic| {
         print(panic);
         let name = thread::current().name().unwrap_or("unnamed").to_owned();
-        if name != NETWORK_THREAD && name != keel_net::BULK_THREAD {
+        if ![NETWORK_THREAD, keel_net::BULK_THREAD, keel_net::HANDSHAKE_THREAD].contains(&name.as_str()) {
             let _ = fatal.send(Error::Panicked(name));
         }
     }));

@@ -79,7 +79,8 @@ impl Server {
         let address = config.listen.as_ref().unwrap_or(&me.address);
         let (listener, metrics) = (listen(address)?, config.metrics.as_deref().map(listen).transpose()?);
         let endpoint = Endpoint::server(directory.cluster, &identity, &me);
-        let network = Arc::new(Network::new(endpoint, Arc::clone(&directory), hooks.wan));
+        let network =
+            Arc::new(Network::new(endpoint, Arc::clone(&directory), hooks.wan).with_buffers(memory.buffers));
         network.limit_clients(most_clients, memory.replies);
         drop(entered);
 

@@ -1,17 +1,24 @@
 //! The connections of clients, by which replies find their way back.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Instant;
 
 use keel_machine::Link;
+use keel_machine::admission::Account;
+use keel_proof::PublicKey;
 use parking_lot::RwLock;
 
-use super::welcoming;
+use super::{Lease, welcoming};
 use crate::Frame;
 use crate::outbox::{Outbox, Pool};
 use crate::wan::Path;
+
+/// With this many connections, or a third of the most, an account that has a large part of them starts to lose them.
+const CROWD: usize = 2048;
+/// How many connections are looked at to find such an account.
+const SAMPLE: usize = 32;
 
 pub(crate) struct Clients {
     connected: RwLock<HashMap<u64, Client>>,
@@ -20,6 +27,8 @@ pub(crate) struct Clients {
 }
 
 struct Client {
+    link: Link,
+    _lease: Lease,
     outbox: Arc<Outbox>,
     path: Option<Path>,
 }
@@ -31,14 +40,37 @@ impl Default for Clients {
 }
 
 impl Clients {
+    /// Makes room for a new connection in a crowd, at the cost of an account that holds a third of a sample.
+    /// Connections are free, so otherwise one stranger or user could take every place.
+    pub(super) fn displace_a_hoarder(&self, new: Link, account: impl Fn(Link) -> Account) {
+        let sample = {
+            let connected = self.connected.read();
+            if connected.len() <= CROWD.min(self.most.load(Relaxed) / 3).max(SAMPLE) {
+                return;
+            }
+            // The table's order is random, and the start moves on with each new connection.
+            let start = (new.number as usize).wrapping_mul(SAMPLE) % (connected.len() - SAMPLE);
+            Vec::from_iter(connected.values().skip(start).take(SAMPLE).map(|client| client.link))
+        };
+        let mut held = BTreeMap::<Option<PublicKey>, Vec<Link>>::new();
+        for link in sample {
+            let user = if let Account::User(user) = account(link) { Some(user) } else { None };
+            held.entry(user).or_default().push(link);
+        }
+        let hoard = held.into_values().max_by_key(Vec::len).filter(|links| links.len() > SAMPLE / 3);
+        if let Some(oldest) = hoard.into_iter().flatten().min() {
+            self.remove(oldest);
+        }
+    }
+
     /// `None` if there is no room.
-    pub(super) fn admit(&self, link: Link, path: Option<Path>) -> Option<Arc<Outbox>> {
+    pub(super) fn admit(&self, link: Link, path: Option<Path>, lease: Lease) -> Option<Arc<Outbox>> {
         let mut connected = self.connected.write();
         if connected.len() >= self.most.load(Relaxed) {
             return None;
         }
         let outbox = Arc::new(welcoming(Outbox::sharing(&self.pool), path.as_ref()));
-        connected.insert(link.number, Client { outbox: Arc::clone(&outbox), path });
+        connected.insert(link.number, Client { link, _lease: lease, outbox: Arc::clone(&outbox), path });
         Some(outbox)
     }
 

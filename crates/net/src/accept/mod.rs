@@ -1,8 +1,10 @@
 //! The accepting side of links: who may connect, and how many.
 //!
 //! Strangers cannot crowd members out. A handshake that is still going makes way for a new one, each
-//! server has a place of its own for each lane, and only clients are counted against a limit.
+//! server has a place of its own for each lane, and only clients are counted against a limit. Handshakes have a
+//! thread of their own, so a flood of them delays no established link.
 
+mod arriving;
 mod clients;
 mod reader;
 
@@ -16,13 +18,14 @@ use std::time::{Duration, Instant};
 use keel_machine::admission::Account;
 use keel_machine::{Link, Peer};
 use keel_proof::{Directory, PublicKey, ServerId};
-use keel_wire::{Lane, Message};
+use keel_wire::{FRAME_BYTES, Lane, Message};
 use parking_lot::{Mutex, RwLock};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::{Semaphore, oneshot};
+use tokio::sync::oneshot;
 use tokio::time::{sleep, timeout};
 use tokio_rustls::{TlsAcceptor, server::TlsStream};
 
+use self::arriving::Arriving;
 pub(crate) use self::clients::Clients;
 use self::reader::Reader;
 use crate::dial::{HANDSHAKE, IDLE, unused_for};
@@ -30,14 +33,11 @@ use crate::hello::{GREETING_BYTES, Hello, Welcome};
 use crate::outbox::Outbox;
 use crate::strands::STRANDS;
 use crate::wan::Path;
-use crate::{Endpoint, Frame, LinkError, Meter, Refusal, Wan, frame, haul, socket, tls};
+use crate::{Buffers, Endpoint, Frame, LinkError, Meter, Refusal, Wan, frame, haul, socket, tls};
 
 const HANDSHAKES: usize = 1024;
 
 const BETWEEN_WARNINGS: Duration = Duration::from_secs(10);
-
-/// What all clients together may hold in large frames that the inbox has not yet taken.
-const ARRIVING_BYTES: usize = 128 * 1024 * 1024;
 
 /// Where a server's incoming messages go.
 pub trait Inbox: Send + Sync + 'static {
@@ -61,6 +61,9 @@ type Connection = TlsStream<socket::Stream>;
 /// Dropping it ends the connection that it was made for.
 type Lease = oneshot::Sender<Infallible>;
 
+/// The connections that other servers have dialled, by lane and strand.
+pub(crate) type Servers = Mutex<HashMap<(ServerId, Lane, u8), Lease>>;
+
 pub(crate) struct Acceptor<I> {
     tls: TlsAcceptor,
     meter: Arc<Meter>,
@@ -69,9 +72,10 @@ pub(crate) struct Acceptor<I> {
     inbox: Arc<I>,
     /// By the number of the connection, so oldest first.
     handshakes: Mutex<BTreeMap<u64, Lease>>,
-    servers: Mutex<HashMap<(ServerId, Lane, u8), Lease>>,
+    servers: Arc<Servers>,
     clients: Arc<Clients>,
-    arriving: Semaphore,
+    arriving: Arriving,
+    client_frame_bytes: usize,
     warned: Mutex<Option<Instant>>,
 }
 
@@ -79,14 +83,27 @@ impl<I: Inbox> Acceptor<I> {
     pub fn new(
         endpoint: &Endpoint,
         directory: Arc<RwLock<Arc<Directory>>>,
-        clients: Arc<Clients>,
+        (servers, clients): (Arc<Servers>, Arc<Clients>),
+        buffers: Buffers,
         wan: Option<Arc<dyn Wan>>,
         inbox: Arc<I>,
     ) -> Self {
         let (tls, meter) = (endpoint.credentials.acceptor(), Arc::clone(endpoint.meter()));
-        let (handshakes, servers, warned) = Default::default();
-        let arriving = Semaphore::new(ARRIVING_BYTES);
-        Self { tls, meter, directory, wan, inbox, handshakes, servers, clients, arriving, warned }
+        let (handshakes, warned) = Default::default();
+        let (arriving, client_frame_bytes) = (Arriving::new(buffers.arriving), buffers.client_frame);
+        Self {
+            tls,
+            meter,
+            directory,
+            wan,
+            inbox,
+            handshakes,
+            servers,
+            clients,
+            arriving,
+            client_frame_bytes,
+            warned,
+        }
     }
 
     pub async fn run(self: Arc<Self>, listener: TcpListener) {
@@ -131,10 +148,11 @@ impl<I: Inbox> Acceptor<I> {
         };
         let link = Link { number, key };
         if hello.strand == 0 {
+            haul::adopt(connection.get_mut().0)?;
             return self.admit(connection, link, hello).await;
         }
         let acceptor = Arc::clone(self);
-        haul::run(async move {
+        haul::run(&haul::HAULERS, async move {
             haul::adopt(connection.get_mut().0)?;
             acceptor.admit(connection, link, hello).await
         })
@@ -155,17 +173,26 @@ impl<I: Inbox> Acceptor<I> {
             Some(server) => {
                 let (lease, replaced) = oneshot::channel();
                 self.servers.lock().insert((server, hello.lane, hello.strand % STRANDS), lease);
+                // It may have been removed since its greeting was checked.
+                if !self.directory.read().servers.contains_key(&server) {
+                    return Err(refuse(connection, Refusal::Stranger(server)).await);
+                }
                 let outbox = welcoming(Outbox::default(), path.as_ref());
                 tokio::select! {
-                    ended = self.converse(connection, Peer::Server(server), &outbox, path.as_ref()) => ended,
+                    ended = self.converse(connection, Peer::Server(server), hello.lane, &outbox, path.as_ref()) => ended,
                     _ = replaced => Err(LinkError::Closed),
                 }
             }
             None => {
-                let Some(outbox) = self.clients.admit(link, path.clone()) else {
+                let (lease, displaced) = oneshot::channel();
+                self.clients.displace_a_hoarder(link, |link| self.inbox.account(Peer::Client(link)));
+                let Some(outbox) = self.clients.admit(link, path.clone(), lease) else {
                     return Err(refuse(connection, Refusal::Full).await);
                 };
-                let ended = self.converse(connection, Peer::Client(link), &outbox, path.as_ref()).await;
+                let ended = tokio::select! {
+                    ended = self.converse(connection, Peer::Client(link), hello.lane, &outbox, path.as_ref()) => ended,
+                    _ = displaced => Err(LinkError::Closed),
+                };
                 self.clients.remove(link);
                 self.inbox.gone(link);
                 ended
@@ -187,12 +214,13 @@ impl<I: Inbox> Acceptor<I> {
                 handshakes.pop_first();
             }
         }
-        let steps = async {
-            let mut connection = self.tls.accept(socket::prepare(stream)?).await?;
+        let (tls, stream) = (self.tls.clone(), stream.into_std()?);
+        let steps = haul::run(&haul::GREETER, async move {
+            let mut connection = tls.accept(socket::prepare(TcpStream::from_std(stream)?)?).await?;
             let key = tls::peer_key(connection.get_ref().1).ok_or(LinkError::Garbage)?;
             let greeting = frame::read(&mut connection, GREETING_BYTES).await?;
             Ok((connection, key, greeting))
-        };
+        });
         let shaken = tokio::select! {
             shaken = timeout(HANDSHAKE, steps) => shaken.unwrap_or(Err(LinkError::TimedOut)),
             _ = displaced => Err(LinkError::TimedOut),
@@ -205,13 +233,17 @@ impl<I: Inbox> Acceptor<I> {
         &self,
         connection: Connection,
         from: Peer,
+        lane: Lane,
         outbox: &Outbox,
         path: Option<&Path>,
     ) -> Result<Infallible, LinkError> {
         let (stream, writer) = tokio::io::split(connection);
         let used = AtomicBool::new(true);
-        let arriving = matches!(from, Peer::Client(_)).then_some(&self.arriving);
-        let reader = Reader { stream, outbox, arriving, meter: &self.meter, used: &used };
+        let most_frame_bytes =
+            if matches!(from, Peer::Client(_)) { self.client_frame_bytes } else { FRAME_BYTES };
+        let (inbox, arriving, meter) = (&*self.inbox, &self.arriving, &*self.meter);
+        let reader =
+            Reader { stream, from, lane, most_frame_bytes, inbox, outbox, arriving, meter, used: &used };
         // A server decides for itself when to close: it may be keeping a silent link warm.
         let idle = async {
             match from {
@@ -220,7 +252,7 @@ impl<I: Inbox> Acceptor<I> {
             }
         };
         tokio::select! {
-            ended = reader.deliver_all(from, &*self.inbox, path) => ended,
+            ended = reader.deliver_all(path) => ended,
             ended = outbox.pump(writer, &self.meter) => ended,
             () = idle => Err(LinkError::Idle),
         }

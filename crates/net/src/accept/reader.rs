@@ -5,42 +5,40 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use keel_machine::Peer;
-use keel_wire::{FRAME_BYTES, Message};
+use keel_wire::{Lane, Message};
 use tokio::io::AsyncRead;
-use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::timeout;
 
-use crate::frame::{self, TRUSTED_BYTES};
+use super::arriving::{Arriving, FREE_BYTES, Reservation};
 use crate::outbox::Outbox;
 use crate::wan::Path;
-use crate::{Inbox, LinkError, Meter};
+use crate::{Inbox, LinkError, Meter, frame};
 
-/// How long a client's large frame may hold its share of memory.
+/// How long a client's large frame may take to arrive.
 const LARGE_FRAME: Duration = Duration::from_secs(60);
 
-pub(super) struct Reader<'a, S> {
+pub(super) struct Reader<'a, S, I> {
     pub stream: S,
+    pub from: Peer,
+    pub lane: Lane,
+    pub most_frame_bytes: usize,
+    pub inbox: &'a I,
     /// A peer that does not read our replies is not read either.
     pub outbox: &'a Outbox,
-    /// For a client: the memory that all clients share for large frames.
-    pub arriving: Option<&'a Semaphore>,
+    pub arriving: &'a Arriving,
     pub meter: &'a Meter,
     pub used: &'a AtomicBool,
 }
 
-/// A frame, which holds its share of memory until the inbox has taken it.
-struct Received<'a> {
+/// A frame, which keeps its memory reserved until the inbox has taken it.
+struct Received {
     body: Vec<u8>,
-    _share: Option<SemaphorePermit<'a>>,
+    reservation: Reservation,
 }
 
-impl<'a, S: AsyncRead + Unpin> Reader<'a, S> {
-    pub async fn deliver_all(
-        mut self,
-        from: Peer,
-        inbox: &impl Inbox,
-        path: Option<&Path>,
-    ) -> Result<Infallible, LinkError> {
+impl<S: AsyncRead + Unpin, I: Inbox> Reader<'_, S, I> {
+    pub async fn deliver_all(mut self, path: Option<&Path>) -> Result<Infallible, LinkError> {
+        let Self { from, inbox, .. } = self;
         let outbox = matches!(from, Peer::Client(_)).then_some(self.outbox);
         let Some(path) = path else {
             loop {
@@ -51,9 +49,10 @@ impl<'a, S: AsyncRead + Unpin> Reader<'a, S> {
         let depart = async move {
             loop {
                 match self.next().await {
-                    Ok(frame) => {
-                        let bytes = frame.body.len();
-                        departures.send(frame, bytes).await;
+                    // What is on the lab's wide area counts as being on the wire, and not in our memory.
+                    Ok(Received { body, .. }) => {
+                        let bytes = body.len();
+                        departures.send(Received { body, reservation: Reservation::default() }, bytes).await;
                     }
                     // What is in flight still arrives.
                     Err(ended) => return Ok(ended),
@@ -69,29 +68,28 @@ impl<'a, S: AsyncRead + Unpin> Reader<'a, S> {
         Err(tokio::try_join!(depart, arrive)?.0)
     }
 
-    async fn next(&mut self) -> Result<Received<'a>, LinkError> {
+    async fn next(&mut self) -> Result<Received, LinkError> {
+        let Self { from, inbox, .. } = *self;
         self.outbox.room().await;
-        let length = frame::read_length(&mut self.stream, FRAME_BYTES).await?;
-        let (_share, body) = match self.arriving {
-            Some(arriving) if length > TRUSTED_BYTES => {
-                let share = arriving.acquire_many(length as u32).await.ok();
-                (share, timeout(LARGE_FRAME, frame::read_body(&mut self.stream, length)).await??)
-            }
-            _ => (None, frame::read_body(&mut self.stream, length).await?),
+        let length = frame::read_length(&mut self.stream, self.most_frame_bytes).await?;
+        let read = self.arriving.read_body(&mut self.stream, length, self.lane, || inbox.account(from));
+        let (body, reservation) = match from {
+            Peer::Client(_) if length > FREE_BYTES => timeout(LARGE_FRAME, read).await??,
+            _ => read.await?,
         };
         self.meter.count_received(&body);
         self.used.store(true, Relaxed);
-        Ok(Received { body, _share })
+        Ok(Received { body, reservation })
     }
 }
 
 async fn deliver(
     from: Peer,
-    received: Received<'_>,
+    received: Received,
     replies: Option<&Outbox>,
     inbox: &impl Inbox,
 ) -> Result<(), LinkError> {
-    let Received { body, _share } = received;
+    let Received { body, reservation: _reservation } = received;
     let (message, bytes) = (frame::decode::<Message>(&body)?, body.len());
     drop(body);
     if let Some((outbox, (tag, content_bytes))) = replies.zip(message.chunk_asked_for()) {

@@ -1,0 +1,170 @@
+//! The memory of frames that are still arriving, or that the inbox has not yet taken.
+//!
+//! A frame's buffer grows as its bytes come, so a header alone reserves nothing. Each account has a budget of its
+//! own, so a sender that never finishes its frames holds up only itself.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use keel_machine::admission::Account;
+use keel_wire::Lane;
+use tokio::io::AsyncRead;
+use tokio::sync::{Mutex, OwnedMutexGuard, OwnedSemaphorePermit, Semaphore};
+use tokio::time::timeout;
+
+use crate::{LinkError, PerKey, frame};
+
+/// What any connection may buffer without a reservation. It is part of what a connection costs.
+pub(super) const FREE_BYTES: usize = 8 * 1024;
+
+/// A buffer is at most this many times as large as what has arrived in it. Less would mean more copying.
+const GROWTH: usize = 8;
+
+/// How soon a frame that waits for memory first looks whether its sender has been recognised meanwhile.
+const LOOK_AGAIN: Duration = Duration::from_millis(10);
+
+pub(super) struct Arriving {
+    bytes: usize,
+    /// Servers and the accounts of strangers are few. Users are many, so they draw on this as well as on their own.
+    all_users: Arc<Budget>,
+    /// A server's content has a budget apart, so that a slow disk does not hold up its proposals.
+    budgets: PerKey<(Account, bool), Budget>,
+}
+
+struct Budget {
+    bytes: Arc<Semaphore>,
+    /// One frame at a time may go beyond the budget. Otherwise half-read frames could all wait for each other.
+    overdraft: Arc<Mutex<()>>,
+}
+
+/// What one frame has taken from budgets. Dropping it gives that back.
+#[derive(Default)]
+pub(super) struct Reservation(Vec<Draft>);
+
+struct Draft {
+    budget: Arc<Budget>,
+    _bytes: Option<OwnedSemaphorePermit>,
+    overdraft: Option<OwnedMutexGuard<()>>,
+}
+
+impl Arriving {
+    pub fn new(bytes: usize) -> Self {
+        Self { bytes, all_users: Arc::new(Budget::new(bytes)), budgets: PerKey::default() }
+    }
+
+    pub async fn read_body(
+        &self,
+        stream: &mut (impl AsyncRead + Unpin),
+        length: usize,
+        lane: Lane,
+        account: impl Fn() -> Account,
+    ) -> Result<(Vec<u8>, Reservation), LinkError> {
+        let (mut body, mut reservation) = (Vec::new(), Reservation::default());
+        frame::read_up_to(stream, &mut body, length.min(FREE_BYTES)).await?;
+        while body.len() < length {
+            let (next, mut patience) = (length.min(GROWTH * body.len()), LOOK_AGAIN);
+            let more = next - body.len();
+            while timeout(patience, self.reserve(&mut reservation, account(), lane, more)).await.is_err() {
+                patience *= 2;
+            }
+            frame::read_up_to(stream, &mut body, next).await?;
+        }
+        Ok((body, reservation))
+    }
+
+    async fn reserve(&self, reservation: &mut Reservation, account: Account, lane: Lane, bytes: usize) {
+        let (share, is_apart) = match account {
+            Account::Server(_) => (self.bytes / 4, lane == Lane::Bulk),
+            Account::User(_) => (self.bytes / 4, false),
+            Account::Newcomers | Account::Strangers | Account::Offenders => (self.bytes / 16, false),
+        };
+        let own =
+            reservation.draw(&self.budgets.get((account, is_apart), || Budget::new(share)), bytes).await;
+        if matches!(account, Account::User(_)) {
+            reservation.0.extend(reservation.draw(&self.all_users, bytes).await);
+        }
+        reservation.0.extend(own);
+    }
+}
+
+impl Budget {
+    fn new(bytes: usize) -> Self {
+        Self { bytes: Arc::new(Semaphore::new(bytes.min(Semaphore::MAX_PERMITS))), overdraft: Arc::default() }
+    }
+}
+
+impl Reservation {
+    /// `None` if this frame has the budget's overdraft already.
+    async fn draw(&self, budget: &Arc<Budget>, bytes: usize) -> Option<Draft> {
+        if self.0.iter().any(|draft| draft.overdraft.is_some() && Arc::ptr_eq(&draft.budget, budget)) {
+            return None;
+        }
+        let (_bytes, overdraft) = tokio::select! {
+            biased;
+            permit = Arc::clone(&budget.bytes).acquire_many_owned(bytes as u32) => (permit.ok(), None),
+            overdraft = Arc::clone(&budget.overdraft).lock_owned() => (None, Some(overdraft)),
+        };
+        Some(Draft { budget: Arc::clone(budget), _bytes, overdraft })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use keel_proof::PublicKey;
+    use keel_wire::FRAME_BYTES;
+    use tokio::io::{AsyncReadExt, duplex, repeat};
+    use tokio::task::JoinSet;
+
+    use super::*;
+
+    const MIB: usize = 1 << 20;
+    const USER: Account = Account::User(PublicKey([1; 32]));
+
+    /// Begins 48 frames of the largest size, and sends only so many bytes of each.
+    async fn stall(arriving: &Arc<Arriving>, account: Account, sent: usize) {
+        for _ in 0..48 {
+            let arriving = Arc::clone(arriving);
+            tokio::spawn(async move {
+                let (_open, silent) = duplex(1);
+                let mut stream = repeat(0).take(sent as u64).chain(silent);
+                arriving.read_body(&mut stream, FRAME_BYTES, Lane::Bulk, || account).await.map(drop)
+            });
+        }
+        tokio::time::sleep(Duration::from_secs(1)).await;
+    }
+
+    async fn gets_through(arriving: &Arriving, account: impl Fn() -> Account) -> bool {
+        let read = async { arriving.read_body(&mut repeat(7), MIB, Lane::Bulk, account).await.unwrap().0 };
+        timeout(Duration::from_secs(10), read).await.is_ok_and(|body| body == vec![7; MIB])
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_header_reserves_nothing() {
+        let arriving = Arc::new(Arriving::new(128 * MIB));
+        stall(&arriving, Account::Newcomers, 100).await;
+        assert!(gets_through(&arriving, || Account::Newcomers).await);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn unfinished_frames_hold_up_only_their_own_account() {
+        let arriving = Arc::new(Arriving::new(128 * MIB));
+        for hoarder in [Account::Newcomers, Account::Strangers, Account::User(PublicKey([2; 32]))] {
+            stall(&arriving, hoarder, FRAME_BYTES - 1).await;
+            assert!(!gets_through(&arriving, || hoarder).await);
+            assert!(gets_through(&arriving, || USER).await);
+        }
+        let recognised = tokio::time::Instant::now() + Duration::from_secs(1);
+        let account = || if tokio::time::Instant::now() < recognised { Account::Newcomers } else { USER };
+        assert!(gets_through(&arriving, account).await);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn frames_that_together_exceed_the_budgets_all_arrive() {
+        let (arriving, mut readers) = (Arc::new(Arriving::new(MIB)), JoinSet::new());
+        for user in 0..64 {
+            let (arriving, account) = (Arc::clone(&arriving), Account::User(PublicKey([user % 8; 32])));
+            readers.spawn(async move { gets_through(&arriving, || account).await });
+        }
+        assert!(readers.join_all().await.into_iter().all(|arrived| arrived));
+    }
+}
