@@ -39,6 +39,8 @@ pub enum Attack {
     Censor,
     /// Keeps its proposals from f members of each ring that it leads.
     Starve,
+    /// Stops proposing in the rings that it leads, and sends f members of each blocks that are costly to refuse.
+    CostlyBlocks,
     /// Says "busy" to everyone.
     FalseBusy,
     /// Answers clients promptly, and feeds other servers this late.

@@ -53,10 +53,9 @@ impl Frame {
         Some(Self { head: head.bytes.into(), tail, tag: None, save_content_bytes: 0 })
     }
 
-    /// What a hostile peer might send.
-    #[cfg(test)]
-    pub(crate) fn raw(bytes: &'static [u8]) -> Self {
-        Self { head: Bytes::from_static(bytes), tail: Bytes::new(), tag: None, save_content_bytes: 0 }
+    /// Any bytes at all, as a hostile peer might send. For tests and the lab.
+    pub fn raw(bytes: impl Into<Bytes>) -> Self {
+        Self { head: bytes.into(), tail: Bytes::new(), tag: None, save_content_bytes: 0 }
     }
 
     pub(crate) fn size(&self) -> usize {

@@ -89,6 +89,11 @@ impl Dialled {
         self.strands[0].is_down()
     }
 
+    /// The bytes that have not yet been written.
+    pub fn backlog(&self) -> usize {
+        self.strands.iter().map(Strand::backlog).sum()
+    }
+
     /// Waits until the queue is short, so that a sender of much content does not overflow it.
     pub async fn room(&self) {
         self.strands[0].room().await;

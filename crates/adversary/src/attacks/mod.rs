@@ -1,5 +1,6 @@
 //! The attacks.
 
+mod costly_blocks;
 mod equivocate;
 mod held;
 mod lie;
@@ -27,6 +28,7 @@ pub(crate) fn tactic(attack: Attack) -> Box<dyn Tactic> {
         Attack::SlowRelay { delay } => Box::new(withhold::Slow::new(Part::Depot, delay)),
         Attack::SlowLeader { delay } => Box::new(slow_leader::SlowLeader::new(delay)),
         Attack::RashLeader => Box::new(slow_leader::SlowLeader::rash()),
+        Attack::CostlyBlocks => Box::<costly_blocks::CostlyBlocks>::default(),
         Attack::Lie => Box::<lie::Lie>::default(),
         Attack::Mutate => Box::new(mutate::Mutate),
         Attack::Equivocate => Box::<equivocate::Equivocate>::default(),

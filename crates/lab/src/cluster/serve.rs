@@ -159,6 +159,7 @@ fn attack(fault: &Binding) -> Attack {
         FaultKind::SlowLeader => Attack::SlowLeader { delay },
         FaultKind::Censor => Attack::Censor,
         FaultKind::Starve => Attack::Starve,
+        FaultKind::CostlyBlocks => Attack::CostlyBlocks,
         FaultKind::FalseBusy => Attack::FalseBusy,
         FaultKind::SlowFeed => Attack::SlowFeed { delay: delay.unwrap_or(SLOW_FEED) },
         FaultKind::SlowRelay => Attack::SlowRelay { delay: delay.unwrap_or(SLOW_FEED) },

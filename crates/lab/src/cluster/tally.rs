@@ -138,7 +138,10 @@ impl Tally {
 
     /// A server that mounts no attack should never be taken for a liar.
     fn false_alarms(&self, lies: &BTreeMap<ServerId, u64>) -> impl Iterator<Item = String> {
-        let attacks = |seat: &Seat| self.plan.faults.iter().any(|f| f.kind.is_attack() && f.takes(seat.id));
+        let attacks = |seat: &Seat| {
+            self.plan.faults.iter().any(|f| f.kind.is_attack() && f.takes(seat.id))
+                || self.plan.flooding_server().is_some_and(|flooder| flooder.id == seat.id)
+        };
         self.plan.servers.iter().filter(move |seat| !attacks(seat)).filter_map(|seat| {
             let count = self.caught.get(&seat.id.0).unwrap_or(&0) + lies.get(&seat.id).unwrap_or(&0);
             (count > 0)

@@ -13,7 +13,7 @@ use crate::clock::{Clock, SECOND, micros, seconds, unix_us};
 use crate::cluster::Cluster;
 use crate::folder::RunFolder;
 use crate::formats::run_info::RunInfo;
-use crate::load::{Load, audit, preload, roll_call, saved};
+use crate::load::{Load, audit, flood, preload, roll_call, saved};
 use crate::plan::{Plan, Setup, Sharing};
 use crate::{check, cores, report, wan};
 
@@ -152,13 +152,15 @@ async fn conduct(
     info.write(folder.root())?;
 
     eprintln!("the run's clock stands at {:.1} s", seconds(clock.now()));
-    let (findings, echoes, ran, (), ()) = tokio::try_join!(
+    let (findings, floods, echoes, ran, (), ()) = tokio::try_join!(
         load.play(clock),
+        flood::run(plan, clock),
         wan::echoes(plan, clock),
         operate(plan, folder, clock, &args.command),
         cluster.suffer(clock),
         date_preload(folder, clock),
     )?;
+    info.remarks.extend(floods);
     if let Some((status, at)) = ran {
         let said = format!("the command ended at {:.1} s, with {status}", seconds(at));
         if status.success() { info.remarks.push(said) } else { info.void.push(said) }
@@ -189,7 +191,7 @@ async fn prepare(plan: &'static Plan, folder: &RunFolder, cluster: &mut Cluster)
     cluster.found()?;
     cluster.start().await?;
     let roll = async { if plan.setup.hosts.len() > 1 { roll_call::create(plan).await } else { Ok(()) } };
-    let preloaded = tokio::try_join!(preload::run(plan, folder), roll);
+    let preloaded = tokio::try_join!(preload::run(plan, folder), flood::prepare(plan), roll);
     let (took, replaced) = (began.elapsed().as_secs_f64(), cluster.leaders_replaced());
     let course = format!("{took:.1} s, with {replaced} leaders replaced");
     preloaded.with_context(|| format!("the preload failed after {course}"))?;

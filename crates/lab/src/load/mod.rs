@@ -7,6 +7,7 @@
 mod actor;
 pub mod audit;
 pub mod content;
+pub mod flood;
 mod lab;
 pub mod preload;
 mod progress;

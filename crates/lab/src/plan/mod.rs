@@ -28,7 +28,7 @@ pub use servers::Seat;
 pub use setup::{Setup, Sharing, Wan};
 
 use crate::clock::micros;
-use crate::formats::workload::FaultKind;
+use crate::formats::workload::{FaultKind, Flooder};
 
 pub type Rng = Xoshiro256PlusPlus;
 
@@ -96,6 +96,13 @@ impl Plan {
 
     pub fn has_old_disks(&self) -> bool {
         self.faults.iter().any(|fault| fault.kind == FaultKind::OldDisk)
+    }
+
+    /// The server in whose name a flood is sent.
+    pub fn flooding_server(&self) -> Option<&Seat> {
+        self.setup.workload.flood.as_ref().filter(|flood| flood.by == Flooder::KilledServer)?;
+        let kill = self.faults.iter().find(|fault| fault.kind == FaultKind::Kill)?;
+        self.servers.get(*kill.servers.first()? as usize)
     }
 
     /// The faults that stop this site's users.

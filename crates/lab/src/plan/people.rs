@@ -157,7 +157,7 @@ impl People {
 
 impl Project {
     /// It goes to the ring that `keel project create` would choose.
-    fn empty(setup: &Setup, directory: &Directory, name: String, home: usize) -> Result<Self> {
+    pub fn empty(setup: &Setup, directory: &Directory, name: String, home: usize) -> Result<Self> {
         let f = setup.workload.faults_tolerated;
         let ring = directory.ring_for(&name, SiteId(home as u16), f as u8);
         let ring = ring.with_context(|| format!("faults_tolerated: the cluster has no rings of f = {f}"))?;

@@ -3,6 +3,7 @@
 //! Several files merge in order: later values win, and the `[[traffic]]` and `[[fault]]` lists add up.
 //! An unknown key or a bad value is an error that names the file, the key and the reason.
 
+mod flood;
 mod merge;
 mod validate;
 
@@ -11,6 +12,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
+pub use self::flood::{Flood, FloodKind, Flooder};
 use super::history::Op;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -36,6 +38,7 @@ pub struct Workload {
     pub traffic: Vec<Traffic>,
     #[serde(rename = "fault")]
     pub faults: Vec<Fault>,
+    pub flood: Option<Flood>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -145,6 +148,7 @@ pub enum FaultKind {
     SlowLeader,
     Censor,
     Starve,
+    CostlyBlocks,
     FalseBusy,
     SlowFeed,
     SlowRelay,
@@ -187,6 +191,7 @@ impl Default for Workload {
             preload: Preload::default(),
             traffic: Vec::new(),
             faults: Vec::new(),
+            flood: None,
         }
     }
 }

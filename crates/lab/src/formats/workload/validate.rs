@@ -1,6 +1,6 @@
 //! The values that a workload may hold.
 
-use super::{Fault, FaultKind, Network, Size, Traffic, Workload};
+use super::{Fault, FaultKind, Flood, Flooder, Network, Size, Traffic, Workload};
 use crate::formats::document::{Flaw, require};
 use crate::formats::topology::Topology;
 
@@ -29,6 +29,7 @@ impl Workload {
         }
         let weightless = |name| self.site_weights.get(name) == Some(&0.0);
         require(!topology.sites.iter().all(weightless), "site_weights", "leaves no site with traffic")?;
+        self.flood.iter().try_for_each(|flood| flood.check(&self.faults)).map_err(within("flood".into()))?;
         self.network.check().map_err(within("network".into()))?;
         self.preload.size.check().map_err(within("preload".into()))
     }
@@ -42,6 +43,16 @@ impl Workload {
             fault.check(topology).map_err(within(format!("fault[{index}]")))?;
         }
         Ok(())
+    }
+}
+
+impl Flood {
+    fn check(&self, faults: &[Fault]) -> Result<(), Flaw> {
+        require(!self.kinds().is_empty(), "send", "must name something to send")?;
+        require(self.connections > 0, "connections", "must be above 0")?;
+        let kills = faults.iter().any(|fault| fault.kind == FaultKind::Kill);
+        require(kills || self.by != Flooder::KilledServer, "by", "needs a fault that kills a server")?;
+        positive(self.megabytes_s, "megabytes_s")
     }
 }
 

@@ -1,0 +1,251 @@
+//! What a flood sends: for each kind, the message that costs a server most for its size.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use keel_net::entropy;
+use keel_proof::content::{CHUNK_BYTES, ChunkId, Content};
+use keel_proof::limits::{BATCH_ENTRIES, INLINE_BYTES, PAGE_ITEMS};
+use keel_proof::*;
+use keel_wire::depot::{Relay, Step, ToDepot, Uploader};
+use keel_wire::ring::{Asker, Echo, Parcel, Progress, Standing, ToMember, ToRing, Update};
+use keel_wire::tree::{Purpose, Read, Span, ToHolder, ToTree};
+use keel_wire::{Message, Tag};
+
+use crate::formats::workload::FloodKind;
+
+/// The file of one whole chunk that each of the attacker's projects has.
+pub const LARGE_FILE: &str = "large";
+
+pub fn large_content() -> Blob {
+    vec![7; CHUNK_BYTES as usize].into()
+}
+
+/// Makes the messages for the servers of one site.
+pub struct Messages {
+    directory: Arc<Directory>,
+    /// Signs requests. Only an enrolled attacker's has any rights.
+    author: SecretKey,
+    /// The attacker's project at this site, and the ring that holds it.
+    project: ProjectId,
+    ring: Arc<Committee>,
+    /// The project that the attacker may read.
+    readable: ProjectId,
+    large: (Blob, Hash),
+    /// Making signatures costs the attacker as much as checking them costs a server, so these are made once.
+    seal: Seal,
+    nonce: u64,
+}
+
+impl Messages {
+    pub fn new(directory: Arc<Directory>, author: SecretKey, project: ProjectId, may_read: bool) -> Self {
+        let ring = Arc::clone(&directory.rings[&project.born_in()]);
+        Self {
+            readable: if may_read { project } else { ProjectId::CATALOG },
+            large: (large_content(), Hash::of_bytes(&large_content())),
+            seal: Seal::alone(&author, &ring.statement(Claim::ViewChange { view: View(0), lock: None })),
+            nonce: 0,
+            directory,
+            author,
+            project,
+            ring,
+        }
+    }
+
+    pub fn pass(&self, link_key: &PublicKey) -> Pass {
+        Pass::new(&self.author, self.directory.cluster, link_key)
+    }
+
+    /// As an honest client's, so that a user is not taken for a stranger.
+    pub fn introduction(&mut self, pass: Pass) -> Message {
+        self.read(pass, ProjectId::CATALOG, Query::Right(ProjectId::CATALOG, pass.user), None)
+    }
+
+    /// `me` is the server that the attacker speaks as.
+    pub fn next(&mut self, kind: FloodKind, pass: Pass, me: ServerId) -> Message {
+        let (ring, large) = (self.ring.ring, Key::new(self.readable, LARGE_FILE));
+        match kind {
+            FloodKind::UnfinishedFrames | FloodKind::Handshakes | FloodKind::Surveys => {
+                Message::Ring(ToRing::Survey(self.tag()))
+            }
+            FloodKind::Awaits => {
+                let request = RequestKey { expires: expiry(), id: RequestId(self.unique()) };
+                Message::Ring(ToRing::Await { asker: self.asker(self.any_ring()), request, early: true })
+            }
+            FloodKind::Listings => {
+                let (prefix, from) = (Key::new(ProjectId::CATALOG, ""), String::new());
+                let list = Query::List { prefix, from, delimiter: None, deleted: true, limit: PAGE_ITEMS };
+                self.read(pass, ProjectId::CATALOG, list, None)
+            }
+            FloodKind::Reads => self.read(pass, self.readable, Query::Latest(large), None),
+            FloodKind::FreshReads => {
+                let (absent, nonce) = (Key::new(self.readable, "absent"), self.unique());
+                self.read(pass, self.readable, Query::Latest(absent), Some(nonce))
+            }
+            FloodKind::Saves => self.submit(|it| it.save(0)),
+            FloodKind::LargeSaves => self.submit(|it| it.save(INLINE_BYTES as usize)),
+            FloodKind::Shares => self.submit(|it| {
+                let grants = (0..1900).map(|_| (PublicKey(it.unique().0), Some(Right::Read))).collect();
+                it.update("", Op::Share { grants }, Blob::default())
+            }),
+            FloodKind::ForgedEpochs => self.submit(Self::forged_epoch),
+            FloodKind::BadSignatures => self.submit(|it| {
+                let mut update = it.save(0);
+                update.entry.signed.request.nonce ^= 1 << 60;
+                update
+            }),
+            FloodKind::Uploads => {
+                let uploader =
+                    Uploader { tag: self.tag(), pass, ring, epoch: Epoch(0), project: self.project };
+                let from = self.ring.members[0].server;
+                let relays = self.ring.servers().map(|to| Relay { from, to }).collect();
+                Message::Depot(ToDepot::Upload(uploader, Step::Put { relays, bytes: self.large.0.clone() }))
+            }
+            FloodKind::Attests => Message::Ring(ToRing::Attest { ring, nonce: self.unique() }),
+            FloodKind::Follows => {
+                let message = ToHolder::Follow { held: Some(Height(self.tag().0 % 1000)), mend: true };
+                let ring = if self.directory.servers[&me].role == Role::Primary {
+                    RingId::CATALOG
+                } else {
+                    self.any_ring()
+                };
+                Message::Tree(ToTree::Holder { ring, message })
+            }
+            FloodKind::Fetches => {
+                let chunks = vec![ChunkId { project: self.project, hash: self.large.1 }; 64];
+                Message::Tree(ToTree::Holder {
+                    ring,
+                    message: ToHolder::FetchChunks(Purpose::Stream, chunks),
+                })
+            }
+            FloodKind::Pulses => self.pulse(4000),
+            FloodKind::Inquiries => to_member(ring, ToMember::Inquire { nonce: self.unique() }),
+            FloodKind::Forwards => {
+                to_member(ring, ToMember::Forward { update: self.forged_epoch(), guaranteed: true })
+            }
+            FloodKind::Proposals => self.proposal(me),
+            FloodKind::ForgedEvidence => {
+                let ballot = |head| Ballot { position: Position::default(), head };
+                let claims =
+                    [(); 2].map(|()| (Claim::Vote(Phase::Commit, ballot(self.unique())), self.seal.clone()));
+                let evidence =
+                    Evidence { ring, epoch: Epoch(0), culprit: self.ring.members[0].server, claims };
+                to_member(ring, ToMember::Evidence(Box::new(evidence)))
+            }
+            // A server inquires of a primary whose pulses claim to be ahead, and then takes its answers.
+            FloodKind::ForgedStandings if self.tag().0 % 100 < 2 => self.pulse(self.directory.rings.len()),
+            FloodKind::ForgedStandings => {
+                let (nonce, successions, certificate, your_votes, your_view_change) = Default::default();
+                let lock = Some(self.forged_quorum(&Arc::clone(&self.ring)));
+                let standing =
+                    Standing { nonce, successions, certificate, lock, your_votes, your_view_change };
+                to_member(ring, ToMember::Standing(Box::new(standing)))
+            }
+        }
+    }
+
+    fn tag(&mut self) -> Tag {
+        self.nonce += 1;
+        Tag(self.nonce)
+    }
+
+    fn unique(&mut self) -> Hash {
+        Hash::of("keel/lab/flood", &(self.project, self.tag()))
+    }
+
+    fn any_ring(&self) -> RingId {
+        let rings = &self.directory.rings;
+        *rings.keys().nth(self.nonce as usize % rings.len()).expect("there is a catalog")
+    }
+
+    fn asker(&mut self, ring: RingId) -> Asker {
+        Asker { tag: self.tag(), ring, epoch: Epoch(0) }
+    }
+
+    fn read(&mut self, pass: Pass, project: ProjectId, query: Query, nonce: Option<Hash>) -> Message {
+        let Asker { tag, ring, epoch } = self.asker(project.born_in());
+        let (floor, not_before, span) = (Height(0), Time(0), Some(Span { start: 0, end: u64::MAX }));
+        let read = Read { tag, pass, ring, epoch, floor, not_before, nonce, query, span };
+        Message::Tree(ToTree::Read(Box::new(read)))
+    }
+
+    fn submit(&mut self, make: impl FnOnce(&mut Self) -> Update) -> Message {
+        Message::Ring(ToRing::Submit { update: make(self), asker: self.asker(self.ring.ring) })
+    }
+
+    fn update(&mut self, path: &str, op: Op, content: Blob) -> Update {
+        let (cluster, author, key) =
+            (self.directory.cluster, self.author.public(), Key::new(self.project, path));
+        let request = Request { cluster, author, expires: expiry(), nonce: self.tag().0, key, op };
+        Update { entry: Entry { signed: request.sign(&self.author), receipts: Vec::new() }, content }
+    }
+
+    /// The bytes are always the same, so that a run does not fill the disk.
+    fn save(&mut self, size: usize) -> Update {
+        let bytes = Blob::from(vec![7; size]);
+        let op = Op::Save {
+            condition: Condition::Always,
+            content: Content::of_chunk(&bytes),
+            metadata: Metadata::new(),
+        };
+        let path = format!("file{}", self.nonce);
+        self.update(&path, op, bytes)
+    }
+
+    fn head(&mut self, committee: &Committee) -> Head {
+        let Committee { cluster, ring, epoch, ref range, .. } = *committee;
+        let (hash, height, time) = (self.unique(), Height(u64::MAX / 2), keel_net::now());
+        Head {
+            cluster,
+            ring,
+            range: range.clone(),
+            epoch,
+            height,
+            parent: hash,
+            time,
+            batch: hash,
+            root: hash,
+            handover: None,
+        }
+    }
+
+    /// It is refused only after a check of every member's signature, which no memory spares.
+    fn forged_quorum(&mut self, committee: &Committee) -> Arc<Quorum> {
+        let mut votes = Vec::from_iter(committee.servers().map(|server| (server, self.seal.clone())));
+        votes.sort_by_key(|(server, _)| *server);
+        Arc::new(Quorum { phase: Phase::Commit, view: View(0), head: self.head(committee), votes })
+    }
+
+    fn forged_epoch(&mut self) -> Update {
+        let certificate =
+            Certificate(self.forged_quorum(&Arc::clone(&self.directory.rings[&RingId::CATALOG])));
+        let handover = Succession::Handover { certificate, successors: Vec::new(), split: None };
+        self.update("", Op::FollowCatalog(vec![handover]), Blob::default())
+    }
+
+    /// Claims to be far ahead in every ring.
+    fn pulse(&self, length: usize) -> Message {
+        let (epoch, view, certified) = (Epoch(0), View(0), Height(u64::MAX / 2));
+        let boast = |&ring| Progress { ring, epoch, view, certified, fit: true, busy: true, stocked: None };
+        let rings = self.directory.rings.keys().cycle().take(length).map(boast).collect();
+        Message::Ring(ToRing::Pulse(rings, Echo::default()))
+    }
+
+    /// A full block of new, well signed requests, for a view that the attacker would lead.
+    fn proposal(&mut self, me: ServerId) -> Message {
+        let leads = |view: &View| self.ring.leader(*view).server == me;
+        let view = (1000..1100).map(View).find(leads).unwrap_or_default();
+        let entries = (0..BATCH_ENTRIES).map(|_| self.save(0).entry).collect();
+        let head = Head { parent: entropy(), ..self.head(&Arc::clone(&self.ring)) };
+        let block = Arc::new(Block { head, batch: Batch { view, entries } });
+        to_member(self.ring.ring, ToMember::Propose { view, parcel: Parcel { block, contents: Vec::new() } })
+    }
+}
+
+fn expiry() -> Time {
+    keel_net::now() + Duration::from_secs(110)
+}
+
+fn to_member(ring: RingId, message: ToMember) -> Message {
+    Message::Ring(ToRing::Member { ring, epoch: Epoch(0), message })
+}
