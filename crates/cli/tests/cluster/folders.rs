@@ -188,6 +188,8 @@ fn a_writer_cannot_make_a_download_setuid_or_open_up_the_folder_that_the_user_na
         assert_eq!([mode("home"), mode("home/program")], [0o700, 0o755]);
         shell.fails(&format!("{command} keel://demo/long home"), 1, "too long to be one");
     }
+    shell.script("chmod 600 home/program; keel cp keel://demo/s/program home/");
+    assert_eq!(mode("home/program"), 0o600);
 }
 
 #[test]

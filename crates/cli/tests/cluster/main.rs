@@ -20,4 +20,5 @@ mod settings;
 mod site_by_site;
 mod splits;
 mod sync;
+mod sync_model;
 mod writers;

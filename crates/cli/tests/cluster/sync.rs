@@ -146,7 +146,7 @@ fn a_file_can_become_a_folder_and_a_folder_a_file() {
          keel sync up keel://demo/s; keel sync keel://demo/s down; echo mine > down/edited
          rm -r up/*; mkdir up/file up/edited; echo 2 | tee up/file/a up/edited/a > up/folder",
     );
-    shell.fails("sync up keel://demo/s", 4, "has a folder of that name");
+    shell.fails("sync up keel://demo/s", 4, "the source has a file of that name");
     assert_eq!(shell.run("ls -r keel://demo/s"), "s/edited/a\ns/file/a\ns/folder/deep/a\n");
     shell.run("sync --delete up keel://demo/s");
     assert_eq!(shell.run("ls -r keel://demo/s"), "s/edited/a\ns/file/a\ns/folder\n");
@@ -154,6 +154,10 @@ fn a_file_can_become_a_folder_and_a_folder_a_file() {
     shell.fails("sync --delete keel://demo/s down", 4, CHANGED);
     assert_eq!(shell.script("cat down/edited down/file/a down/folder"), "mine\n2\n2\n");
     shell.script("keel sync --force keel://demo/s down; diff -r up down");
+
+    shell.script("for name in file folder/a new; do echo 3 | keel cp - keel://demo/s/$name; done");
+    shell.fails("sync --delete keel://demo/s down", 4, "both a file and a folder");
+    assert_eq!(shell.script("cat down/file/a down/folder down/new"), "2\n2\n3\n");
 }
 
 /// Each race is run again until the other writer has got in between the plan and the change. That

@@ -6,6 +6,8 @@ use std::process::ExitCode;
 use anstream::eprintln;
 use keel_client::{Class, Error};
 
+use super::folder::Conflict;
+
 pub const CODES: &str = "\
 Exit codes:
   1  a fault on this machine    4  conflict                                 7  verification failed
@@ -32,11 +34,6 @@ pub struct Mismatch(pub String);
 pub fn mismatch<T>(why: impl Into<String>) -> anyhow::Result<T> {
     Err(Mismatch(why.into()).into())
 }
-
-/// Work at a sync's destination that the sync would have destroyed, and has left alone.
-#[derive(Debug, thiserror::Error)]
-#[error("left alone, because {0}; --force overrides this")]
-pub struct Conflict(pub &'static str);
 
 pub fn is_conflict(error: &anyhow::Error) -> bool {
     class(error) == Some(Class::Conflict)

@@ -104,10 +104,8 @@ impl Args {
             usage("--if-version and --if-absent guard a save; to read an old version, use --version")
         } else if self.recursive && standard {
             usage("-r copies folders, and - is not one")
-        } else if !self.recursive && !self.excludes.is_empty() {
-            usage("--exclude picks among the files of a folder, so it needs -r")
         } else {
-            Ok(())
+            self.excludes.check(self.recursive)
         }
     }
 

@@ -50,6 +50,16 @@ impl Copy {
             Self::Download(file, _) | Self::Stream(file, _) => file.content.size,
         }
     }
+
+    /// As with the system's `cp`, a file that is replaced keeps its permissions, so a private file stays private.
+    fn keep_local_mode(&mut self) {
+        if let Self::Download(file, path) = self
+            && file.attributes().kind == Kind::File
+            && path.to_path().symlink_metadata().is_ok_and(|old| old.is_file())
+        {
+            Attributes::remove_mode(&mut file.metadata);
+        }
+    }
 }
 
 impl Plan {
@@ -88,15 +98,18 @@ impl Plan {
             }
             Place::Standard => unreachable!("standard output needs no plan"),
         }
+        if !args.recursive {
+            plan.copies.iter_mut().for_each(Copy::keep_local_mode);
+        }
         Ok(plan)
     }
 
-    /// A top folder that exists keeps its attributes, and the top of a project has no marker.
+    /// A top folder that exists keeps its attributes.
     fn add_markers(&mut self, folders: BTreeMap<String, Entry>, top: &Address, condition: Condition) {
         for (name, folder) in folders {
             let (to, condition) =
                 (top.join(&name), if name.is_empty() { Condition::Absent } else { condition });
-            if let Some(source) = Source::of_entry(folder).filter(|_| !to.path.is_empty()) {
+            if let Some(source) = Source::of_entry(folder) {
                 self.copies.push(Copy::Upload(source, to, condition));
             }
         }

@@ -85,16 +85,21 @@ pub async fn upload(desk: &Desk, source: &Source, to: &Address, condition: Condi
     let key = desk.key(to).await?;
     let (staged, state) = source.stage(desk, &key).await?;
     let destination = State { content: staged.content, stamp: None, ..state };
+    let copied = |line| Copied { line, source: state, destination };
+    let exists =
+        || Line { text: format!("{to} exists"), json: json!({ "url": to.url(), "outcome": "exists" }) };
+    let is_folder = state.attributes.kind == Kind::Folder;
+    // The top of a project has no marker.
+    if is_folder && to.path.is_empty() {
+        return Ok(copied(exists()));
+    }
     let metadata = source.metadata(state.attributes);
     let outcome = desk.user.submit(&desk.user.prepare_staged(&key, staged, condition, metadata)?).await?;
-    let line = match outcome.value {
+    Ok(copied(match outcome.value {
         // Two writers who make one folder have nothing to disagree about.
-        Outcome::Conflict { live: true, .. } if state.attributes.kind == Kind::Folder => {
-            Line { text: format!("{to} exists"), json: json!({ "url": to.url(), "outcome": "exists" }) }
-        }
+        Outcome::Conflict { live: true, .. } if is_folder => exists(),
         _ => show::update(&desk.user.client().directory(), "saved", to, &outcome)?,
-    };
-    Ok(Copied { line, source: state, destination })
+    }))
 }
 
 /// The listing may be hours old, so the file is looked at again before it is read. A second look afterwards

@@ -105,6 +105,11 @@ impl Attributes {
             .collect()
     }
 
+    /// Takes the permissions out of a file's labels.
+    pub fn remove_mode(metadata: &mut Metadata) {
+        metadata.remove(MODE);
+    }
+
     /// Whether both have permissions, and these differ.
     pub fn mode_differs(self, other: Self) -> bool {
         self.mode.zip(other.mode).is_some_and(|(ours, theirs)| ours != theirs)

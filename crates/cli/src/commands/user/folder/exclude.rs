@@ -2,6 +2,8 @@
 
 use globset::{GlobBuilder, GlobMatcher};
 
+use crate::commands::user::exit::usage;
+
 #[derive(clap::Args)]
 pub struct Excludes {
     /// Leave out what matches, as in a .gitignore, on both sides. May be repeated.
@@ -10,6 +12,14 @@ pub struct Excludes {
 }
 
 impl Excludes {
+    pub fn check(&self, recursive: bool) -> anyhow::Result<()> {
+        if recursive || self.is_empty() {
+            Ok(())
+        } else {
+            usage("--exclude picks among the files of a folder, so it needs -r")
+        }
+    }
+
     pub fn is_empty(&self) -> bool {
         self.patterns.is_empty()
     }

@@ -4,6 +4,7 @@
 //! ends in a slash, as in S3. Permissions and times are in each version's metadata.
 
 mod attributes;
+mod conflict;
 mod entry;
 mod exclude;
 mod listing;
@@ -11,6 +12,7 @@ mod path;
 mod write;
 
 pub use attributes::{Attributes, Kind, Timestamp};
+pub use conflict::Conflict;
 pub use entry::{Entry, LocalEntry, Stamp, State, link_target};
 pub use exclude::Excludes;
 pub use listing::{Listing, Unstorable, folders_above};

@@ -10,8 +10,7 @@ use keel_client::Draft;
 use rustix::fs::{AtFlags, Mode, OFlags, Timespec, Timestamps, UTIME_OMIT};
 use rustix::io::Errno;
 
-use super::{Attributes, Kind, LocalEntry, LocalPath, Stamp, Timestamp};
-use crate::commands::user::exit::Conflict;
+use super::{Attributes, Conflict, Kind, LocalEntry, LocalPath, Stamp, Timestamp};
 
 const OWNER_ALL: u32 = 0o700;
 const OWNER_READ_WRITE: u32 = 0o600;
@@ -33,7 +32,7 @@ impl Expect {
             Self::Nothing => matches!(found(), Ok(None)),
             Self::Unchanged(stamp) => found()? == Some(stamp),
         };
-        ensure!(holds, Conflict("it changed during the sync, or cannot be compared"));
+        ensure!(holds, Conflict::Raced);
         Ok(())
     }
 }

@@ -5,13 +5,7 @@ use keel_proof::content::Content;
 
 use super::record::Agreed;
 use crate::commands::user::desk::Desk;
-use crate::commands::user::exit::Conflict;
-use crate::commands::user::folder::{Attributes, Entry, Kind, State, Timestamp};
-
-const CHANGED: Conflict = Conflict("it has changed at the destination since the last sync");
-const DELETED: Conflict = Conflict("it has been deleted in Keel since the last sync");
-const NEWER: Conflict = Conflict("it is newer at the destination, and no sync has copied it");
-const ADDED: Conflict = Conflict("it is new at the destination, and no sync has copied it");
+use crate::commands::user::folder::{Attributes, Conflict, Entry, Kind, State, Timestamp};
 
 /// A download that is under way, or was killed, has given the owner these rights to a folder.
 const OWNER_ALL: u32 = 0o700;
@@ -38,7 +32,7 @@ impl Judge<'_> {
     /// For a name that the source has. An error is a [`Conflict`], or a failure to compare.
     pub async fn update(&self, source: &Entry, old: Option<&Entry>, last: Option<Agreed>) -> Result<Action> {
         let Some(old) = old else {
-            self.protect(last.is_some() && self.respects_deletes, DELETED)?;
+            self.protect(last.is_some() && self.respects_deletes, Conflict::Deleted)?;
             return Ok(Action::Copy);
         };
         let shared = match last {
@@ -51,12 +45,14 @@ impl Judge<'_> {
             return Ok(Action::Keep(agreed.into()));
         }
         let undoes_chmod = last.is_some_and(|last| has_other_mode(old, &last.destination));
-        self.protect(undoes_chmod && source.attributes().mode_differs(old.attributes()), CHANGED)?;
+        self.protect(undoes_chmod && source.attributes().mode_differs(old.attributes()), Conflict::Changed)?;
         match (shared, last) {
             (Some(content), _) => return Ok(Action::SetAttributes(content)),
             _ if self.force => {}
-            (None, Some(last)) => self.protect(!old.still_holds(&last.destination).await?, CHANGED)?,
-            (None, None) => self.protect(latest_time(old) > earliest_time(source), NEWER)?,
+            (None, Some(last)) => {
+                self.protect(!old.still_holds(&last.destination).await?, Conflict::Changed)?
+            }
+            (None, None) => self.protect(latest_time(old) > earliest_time(source), Conflict::Newer)?,
         }
         Ok(Action::Copy)
     }
@@ -68,11 +64,11 @@ impl Judge<'_> {
             Some(Agreed { destination, .. }) => {
                 let is_unchanged =
                     stray.still_holds(&destination).await? && !has_other_mode(stray, &destination);
-                self.protect(!is_unchanged, CHANGED)
+                self.protect(!is_unchanged, Conflict::Changed)
             }
             // A folder's time is that of the last change among its names, and each of those is judged alone.
-            None if stray.is_folder() => self.protect(self.first_sync_source_time.is_none(), ADDED),
-            None => self.protect(latest_time(stray) > self.first_sync_source_time, ADDED),
+            None if stray.is_folder() => self.protect(self.first_sync_source_time.is_none(), Conflict::Added),
+            None => self.protect(latest_time(stray) > self.first_sync_source_time, Conflict::Added),
         }
     }
 

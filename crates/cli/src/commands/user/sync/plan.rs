@@ -11,15 +11,10 @@ use super::judge::{Action, Judge, earliest_time};
 use super::record::{Agreed, Record};
 use crate::commands::user::address::Place;
 use crate::commands::user::desk::Desk;
-use crate::commands::user::exit::Conflict;
-use crate::commands::user::folder::{Entry, Listing, LocalPath, folders_above};
+use crate::commands::user::folder::{Conflict, Entry, Listing, LocalPath, folders_above};
 use crate::commands::user::show::printable;
 
 const AT_ONCE: usize = 64;
-
-const IN_THE_WAY: Conflict =
-    Conflict("the destination has a folder of that name, which needs --delete or holds what must stay");
-const UNREADABLE: Conflict = Conflict("what the destination has under that name cannot be compared");
 
 /// Each list is in the order of the names, so a folder comes before all that it holds.
 #[derive(Default)]
@@ -78,13 +73,16 @@ impl Plan {
         leave_top_alone(args, &mut source, &mut destination);
 
         let mut plan = Self { forgotten, ..Self::default() };
+        if matches!(args.destination, Place::Local(_)) {
+            plan.keep_one_kind(&mut source, &destination);
+        }
         let mut old = std::mem::take(&mut destination.entries);
         let strays = old.extract_if(.., |name, _| !source.entries.contains_key(name)).collect();
         let mut blocked = plan.add_removals(args, &judge, record, strays, &source, &destination).await;
         for unreadable in
             destination.unstorable.iter().filter(|it| has_name(&source, &it.name) && !args.force)
         {
-            plan.errors.push(anyhow::Error::new(UNREADABLE).context(printable(&unreadable.name)));
+            plan.errors.push(anyhow::Error::new(Conflict::Unreadable).context(printable(&unreadable.name)));
             blocked.insert(&unreadable.name);
         }
         source.entries.retain(|name, _| !blocked.hold(name));
@@ -106,6 +104,23 @@ impl Plan {
             _ => update.is_only_a_folders_time() && record.get(&update.name).is_some(),
         };
         self.obstacles.is_empty() && self.strays.is_empty() && self.updates.iter().all(is_idle)
+    }
+
+    /// Keel can hold both `a` and `a/b`, as when two writers race, and a disk cannot. The folder is
+    /// copied, unless the destination has the file already.
+    fn keep_one_kind(&mut self, source: &mut Listing, destination: &Listing) {
+        let files = source.entries.keys().filter(|name| !name.is_empty() && !name.ends_with('/'));
+        let doubles: Vec<_> =
+            files.filter(|name| source.entries.contains_key(&format!("{name}/"))).cloned().collect();
+        for file in doubles {
+            let (name, end) = match destination.entries.contains_key(&file) {
+                // "0" is the character after the slash, so the range is all that the folder holds.
+                true => (format!("{file}/"), format!("{file}0")),
+                false => (file.clone(), format!("{file}\0")),
+            };
+            source.entries.extract_if(name.clone()..end, |_, _| true).for_each(drop);
+            self.errors.push(anyhow::Error::new(Conflict::BothKinds).context(printable(&name)));
+        }
     }
 
     /// Judges the names that only the destination has. Gives the source's names that they keep out.
@@ -131,7 +146,9 @@ impl Plan {
             let verdict = match obstructed {
                 _ if may_remove && matches!(entry, Entry::Implied) => continue,
                 _ if may_remove => judge.check_delete(&entry, record.get(&name)).await,
-                Some(file) if name == format!("{file}/") && !blocked.hold(file) => Err(IN_THE_WAY.into()),
+                Some(file) if name == format!("{file}/") && !blocked.hold(file) => {
+                    Err(Conflict::FolderInTheWay.into())
+                }
                 _ => continue,
             };
             match verdict {

@@ -50,6 +50,7 @@ pub async fn run(desk: &Desk, args: &Args) -> Result<()> {
     if desk.recency != Recency::Fresh {
         return usage("verify needs a fresh answer, so it does not take --max-stale");
     }
+    args.excludes.check(args.recursive)?;
     let listing = match args.recursive {
         true => Some(Listing::of_keel(desk, address, &args.excludes).await?),
         false if address.is_folder() => return usage(format!("{address} is a folder; use -r")),
