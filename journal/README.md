@@ -24,6 +24,7 @@ the day it was written, and [docs/benchmarks.md](../docs/benchmarks.md) has the 
 - [Fresh reads without proofs](fresh-reads-without-proofs.md): what a member attests
 - [When a client stops waiting](when-a-client-stops-waiting.md), and [reading past bad caches](reading-past-bad-caches.md)
 - [Moving large files](moving-large-files.md): one uplink, seven members
+- [Syncing a folder](syncing-a-folder.md): which side changed, and links that lead outside
 - [The S3 gateway](the-s3-gateway.md): why the ring, and not the gateway, keeps the rules of versions, uploads and retries
 
 **The disk**
