@@ -233,6 +233,9 @@ fn a_sync_that_is_killed_or_run_twice_at_once_loses_nothing() {
     let sync = format!("keel sync keel://demo/s {down}");
     shell.script(&format!("{sync} & first=$!; {sync}; wait $first; diff -r up {down}"));
 
+    let abandoned = format!("{down}/{}", keel_client::Draft::hidden_name("gone".as_ref()));
+    shell.script(&format!("echo half > {abandoned}; {sync} --delete; test ! -e {abandoned}"));
+
     shell.script(&format!("echo edited > {down}/0/0"));
     shell.fails(&format!("sync keel://demo/s {down}"), 4, CHANGED);
 }

@@ -89,10 +89,7 @@ impl Plan {
         plan.add_updates(args, &judge, record, source.entries, old).await;
         plan.errors.extend(source.unstorable.into_iter().map(anyhow::Error::new));
         if args.delete {
-            let copies = plan.updates.iter().filter(|update| matches!(update.action, Action::Copy));
-            let resumed: BTreeSet<_> = copies.map(|update| draft_name(&update.name)).collect();
-            let abandoned = destination.drafts.into_iter().filter(|(name, _)| !resumed.contains(name));
-            plan.abandoned_drafts = abandoned.map(|(_, path)| path).collect();
+            plan.add_abandoned_drafts(destination.drafts);
         }
         Ok(plan)
     }
@@ -133,16 +130,19 @@ impl Plan {
         source: &Listing,
         destination: &Listing,
     ) -> Subtrees {
+        // What the source has at or below a name that could not be listed is unknown, and not deleted.
         let (mut unknown, mut blocked) = (Subtrees::default(), Subtrees::default());
         source.unstorable.iter().for_each(|it| unknown.insert(&it.name));
         let unlisted = destination.excluded.iter().chain(destination.unstorable.iter().map(|it| &it.name));
+        // The folders that hold something that stays.
         let mut occupied: BTreeSet<String> =
             unlisted.flat_map(|it| folders_above(it)).map(Into::into).collect();
         // Backward, so that a folder is judged after all that it holds.
         for (name, entry) in strays.into_iter().rev().filter(|(name, _)| !unknown.hold(name)) {
             let obstructed = obstructed_name(&name, source);
-            let may_remove = args.delete || obstructed.is_some() && (args.force || obstructed == Some(&name));
-            let may_remove = may_remove && !occupied.contains(&name);
+            // A file in the way is replaced like any other. A folder in the way may hold much, so it needs a flag.
+            let is_replaced = obstructed.is_some_and(|place| place == name || args.force);
+            let may_remove = (args.delete || is_replaced) && !occupied.contains(&name);
             let verdict = match obstructed {
                 _ if may_remove && matches!(entry, Entry::Implied) => continue,
                 _ if may_remove => judge.check_delete(&entry, record.get(&name)).await,
@@ -164,6 +164,13 @@ impl Plan {
         self.obstacles.reverse();
         self.strays.reverse();
         blocked
+    }
+
+    fn add_abandoned_drafts(&mut self, drafts: Vec<(String, LocalPath)>) {
+        let copies = self.updates.iter().filter(|update| matches!(update.action, Action::Copy));
+        let resumed: BTreeSet<_> = copies.map(|update| draft_name(&update.name)).collect();
+        let abandoned = drafts.into_iter().filter(|(name, _)| !resumed.contains(name));
+        self.abandoned_drafts = abandoned.map(|(_, path)| path).collect();
     }
 
     async fn add_updates(
