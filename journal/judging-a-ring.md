@@ -1,12 +1,12 @@
 # Judging a ring by its certificates
 
 **Decided.** `keel status` and `keel admin recover` take a ring as working only if it certifies a new head while they watch, for up
-to 10 s (`admin/src/liveness.rs`). A recovery also uses members that have data and no key (`admin/src/recover.rs`). A move gives up
+to 10 s. With a member absent, it must also decide a test request (`admin/src/liveness.rs`). A recovery also uses members that have data and no key (`admin/src/recover.rs`). A move gives up
 when its joiners stall (`admin/src/moves.rs`). Only the chosen options were built.
 
 ## The problem
 
-With real processes, a ring of seven had two members dead and one that did not vote. `recover` counted five that said they could
+With real processes, a ring of seven had two members dead and a leader that said it was busy. `recover` counted five that said they could
 vote, and answered that there was nothing to recover. `status` went by the age of the last head, so for 10 s after a quorum was lost
 it still said "saving".
 
@@ -21,8 +21,13 @@ it still said "saving".
 The price is time. `status` waits for each ring's next head, which an idle ring makes every second, and 10 s if a ring has stopped.
 `recover` does not wait for a ring that has too few members without those named as lost.
 
-A liar that the quorum needs can still vote just often enough to look alive. The operator then names the dead members to `replace`,
-or the liar too to `recover`.
+**A wrong guess.** We took a new certificate for enough, and our first test passed, with a liar that stopped voting. The case with real
+processes still failed. Its liar was the leader, which refused every request and certified an empty head each second, and four honest
+members could not replace it. So a ring with an absent member is also sent a request that changes nothing. With no member absent, the
+honest ones can replace any leader, and no test is needed.
+
+The test request has a stranger's share, so an overloaded ring with an absent member can fail it. And a leader that serves the test
+alone passes it. The operator then names that leader as lost.
 
 ## Members with data and no key
 

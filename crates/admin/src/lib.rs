@@ -22,7 +22,7 @@ use keel_proof::RingId;
 
 pub use exhibit::Exhibit;
 pub use line::{Heard, Line, Question};
-pub use liveness::{STOPPED_AFTER, Watched};
+pub use liveness::{STOPPED_AFTER, Stoppage, Watched};
 pub use moves::{Progress, Stage};
 pub use operator::{Authority, Operator};
 pub use plan::Move;

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use keel_proof::{Op, ServerId, Time};
+use keel_proof::{Key, Op, ServerId, Time};
 use keel_wire::admin::Instruction;
 use keel_wire::reply::Reply;
 use keel_wire::ring::ToRing;
@@ -17,6 +17,9 @@ pub trait Line {
 
     /// Has the catalog carry out an operation that anyone may submit.
     fn submit(&self, op: Op) -> impl Future<Output = Result<(), keel_client::Error>>;
+
+    /// Whether the ring that holds this key certifies some outcome for this operation within [`crate::STOPPED_AFTER`].
+    fn is_decided(&self, key: Key, op: Op) -> impl Future<Output = bool>;
 
     fn pause(&self, time: Duration) -> impl Future<Output = ()>;
 }

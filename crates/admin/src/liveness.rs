@@ -1,9 +1,13 @@
 //! Whether a ring is saving. A liar can say that it votes, so the only proof is a new certificate.
+//!
+//! That is not enough in a ring with absent members. There a lying leader may be needed for the quorum, so that the others
+//! cannot replace it, and it can certify empty heads for ever. Such a ring must also decide a test request.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use keel_proof::{Epoch, Position, RingId, Time};
+use futures_util::future::{join, join_all};
+use keel_proof::{Epoch, Op, Position, RingId, ServerId, Time};
 
 use crate::{Line, Operator, RingSurvey, Survey};
 
@@ -17,14 +21,37 @@ pub struct Watched {
     /// The last survey that was taken, and when it began.
     pub survey: Survey,
     pub asked: Time,
-    /// The rings that certified no new head.
-    pub stopped: BTreeSet<RingId>,
+    pub stopped: BTreeMap<RingId, Stoppage>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Stoppage {
+    NoNewHead,
+    /// It certifies heads, but gave a test request no outcome.
+    NoOutcome,
 }
 
 impl<L: Line> Operator<L> {
-    /// Surveys until each of these rings has certified a head that is new since `first`, for at most [`STOPPED_AFTER`].
-    pub async fn watch(&self, first: &Survey, rings: impl IntoIterator<Item = RingId>) -> Watched {
-        let (mut stopped, until) = (BTreeSet::from_iter(rings), self.line.now() + STOPPED_AFTER);
+    /// Finds which of these rings have stopped saving since `first`, within about [`STOPPED_AFTER`]. Members in `lost`
+    /// count as absent even if they answer.
+    pub async fn watch(&self, first: &Survey, rings: &[RingId], lost: &[ServerId]) -> Watched {
+        let is_absent = |server| lost.contains(&server) || !first.voting.contains_key(&server);
+        let committees = rings.iter().filter_map(|id| first.rings.get(id)).map(RingSurvey::committee);
+        let tests = committees.filter(|it| it.servers().any(is_absent)).map(async |committee| {
+            // An empty list of appointments changes nothing, and anyone may submit it.
+            let is_decided = self.line.is_decided(committee.range.start.clone(), Op::Appoint(Vec::new()));
+            (!is_decided.await).then_some(committee.ring)
+        });
+        let (mut watched, undecided) = join(self.await_new_heads(first, rings), join_all(tests)).await;
+        for ring in undecided.into_iter().flatten() {
+            watched.stopped.entry(ring).or_insert(Stoppage::NoOutcome);
+        }
+        watched
+    }
+
+    async fn await_new_heads(&self, first: &Survey, rings: &[RingId]) -> Watched {
+        let (mut stopped, until) =
+            (BTreeSet::from_iter(rings.iter().copied()), self.line.now() + STOPPED_AFTER);
         loop {
             let (asked, survey) = (self.line.now(), self.survey().await);
             stopped.retain(|id| {
@@ -32,6 +59,7 @@ impl<L: Line> Operator<L> {
                 now.and_then(RingSurvey::newest_certified) <= before.and_then(RingSurvey::newest_prepared)
             });
             if stopped.is_empty() || asked >= until {
+                let stopped = stopped.into_iter().map(|ring| (ring, Stoppage::NoNewHead)).collect();
                 return Watched { survey, asked, stopped };
             }
             self.line.pause(POLL).await;

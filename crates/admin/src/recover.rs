@@ -75,7 +75,7 @@ fn highest_kept(ring: &RingSurvey, among: &[ServerId]) -> Option<Verified<Arc<Qu
 }
 
 impl<L: Line> Operator<L> {
-    /// Plans for every ring that certifies no new head, or that has no quorum without the servers in `lost`. It
+    /// Plans for every ring that has stopped saving, or that has no quorum without the servers in `lost`. It
     /// changes nothing.
     pub async fn plan_recovery(
         &self,
@@ -88,9 +88,9 @@ impl<L: Line> Operator<L> {
             committee.servers().any(|server| lost.contains(&server)) && left.count() < committee.quorum()
         };
         let others = first.rings.iter().filter(|(_, ring)| !needs_the_lost(ring)).map(|(id, _)| *id);
-        let Watched { survey, stopped, .. } = self.watch(first, others).await;
+        let Watched { survey, stopped, .. } = self.watch(first, &Vec::from_iter(others), lost).await;
         let mut planner = Planner::new(&self.directory, &survey, lost);
-        let due = survey.rings.iter().filter(|(id, ring)| stopped.contains(id) || needs_the_lost(ring));
+        let due = survey.rings.iter().filter(|(id, ring)| stopped.contains_key(id) || needs_the_lost(ring));
         due.map(|(id, ring)| (*id, self.plan_ring(&mut planner, &survey, ring, lost))).collect()
     }
 

@@ -12,7 +12,7 @@ use keel_wire::reply::Reply;
 use keel_wire::{Lane, Message, Tag};
 use tokio::sync::oneshot;
 
-use crate::{Heard, Line, Operator, Question};
+use crate::{Heard, Line, Operator, Question, STOPPED_AFTER};
 
 /// Enough for a new connection and an answer from the farthest site.
 const PATIENCE: Duration = Duration::from_secs(3);
@@ -101,6 +101,11 @@ impl Line for Remote {
     async fn submit(&self, op: Op) -> Result<(), keel_client::Error> {
         let request = self.user.prepare(Key::new(ProjectId::CATALOG, ""), op)?;
         self.user.submit(&request).await?.saved().map(drop)
+    }
+
+    async fn is_decided(&self, key: Key, op: Op) -> bool {
+        let Ok(request) = self.user.prepare(key, op) else { return false };
+        matches!(tokio::time::timeout(STOPPED_AFTER, self.user.submit(&request)).await, Ok(Ok(_)))
     }
 
     async fn pause(&self, time: Duration) {

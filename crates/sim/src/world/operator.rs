@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
-use keel_admin::{Heard, Line, Operator, Question};
+use keel_admin::{Heard, Line, Operator, Question, STOPPED_AFTER};
 use keel_client::Error;
 use keel_machine::Peer;
 use keel_proof::{Key, Op, Outcome, ProjectId, ServerId, Time};
@@ -35,10 +35,10 @@ struct Board {
     asked: u64,
     outgoing: Vec<(ServerId, Message)>,
     replies: BTreeMap<(ServerId, Tag), (Reply, Time)>,
-    /// A job has one operation under way at a time.
-    to_submit: Option<Op>,
-    submitted: Option<CallId>,
-    saved: Option<bool>,
+    /// These three are by the number that each operation was given.
+    to_submit: Vec<(u64, Key, Op)>,
+    submitted: Vec<(u64, CallId)>,
+    outcomes: BTreeMap<u64, Option<Outcome>>,
 }
 
 pub struct AtWork {
@@ -90,11 +90,13 @@ impl Sim {
         for (server, message) in board.outgoing.drain(..) {
             self.send(Peer::Client(self.users[auditor].link), None, Peer::Server(server), message);
         }
-        if let Some(op) = board.to_submit.take() {
-            board.submitted = Some(self.ask(auditor, Ask::Administer(Key::new(ProjectId::CATALOG, ""), op)));
+        for (number, key, op) in board.to_submit.drain(..) {
+            board.submitted.push((number, self.ask(auditor, Ask::Administer(key, op))));
         }
-        if let Some(call) = board.submitted.take_if(|call| self.history.call(*call).ended.is_some()) {
-            board.saved = Some(matches!(self.history.call(call).outcome(), Some(Outcome::Saved(_))));
+        for (number, call) in
+            board.submitted.extract_if(.., |(_, call)| self.history.call(*call).ended.is_some())
+        {
+            board.outcomes.insert(number, self.history.call(call).outcome());
         }
     }
 }
@@ -107,6 +109,13 @@ impl AtWork {
 }
 
 impl Switchboard {
+    fn begin(&self, key: Key, op: Op) -> u64 {
+        let board = &mut *self.0.borrow_mut();
+        board.asked += 1;
+        board.to_submit.push((board.asked, key, op));
+        board.asked
+    }
+
     async fn until<T>(&self, mut ready: impl FnMut(&mut Board) -> Option<T>) -> T {
         poll_fn(|_| ready(&mut self.0.borrow_mut()).map_or(Poll::Pending, Poll::Ready)).await
     }
@@ -137,9 +146,18 @@ impl Line for Switchboard {
     }
 
     async fn submit(&self, op: Op) -> Result<(), Error> {
-        self.0.borrow_mut().to_submit = Some(op);
-        let saved = self.until(|board| board.saved.take()).await;
-        saved.then_some(()).ok_or(Error::Unavailable(Default::default()))
+        let number = self.begin(Key::new(ProjectId::CATALOG, ""), op);
+        match self.until(|board| board.outcomes.remove(&number)).await {
+            Some(Outcome::Saved(_)) => Ok(()),
+            _ => Err(Error::Unavailable(Default::default())),
+        }
+    }
+
+    async fn is_decided(&self, key: Key, op: Op) -> bool {
+        let (number, end) = (self.begin(key, op), self.now() + STOPPED_AFTER);
+        self.until(|board| board.outcomes.remove(&number).or((board.now >= end).then_some(None)))
+            .await
+            .is_some()
     }
 
     async fn pause(&self, time: Duration) {

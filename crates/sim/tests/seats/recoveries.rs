@@ -4,7 +4,8 @@ use std::cell::RefCell;
 use std::rc::Rc;
 use std::sync::{Arc, Mutex};
 
-use keel_admin::{Authority, Error as JobError};
+use keel_admin::{Authority, Error as JobError, Stoppage};
+use keel_adversary::Attack;
 use keel_client::Error;
 use keel_client::core::Recency;
 use keel_proof::{Command, Hash, Head, Order, Phase, RingId, ServerId, VersionNumber};
@@ -119,6 +120,22 @@ fn a_ring_is_recovered_if_it_certifies_nothing_whatever_its_members_say() {
     audit(&mut sim, number.next());
 }
 
+/// With two members lost, the four honest ones are too few to replace the leader.
+#[test]
+fn a_ring_is_recovered_if_its_leader_certifies_only_empty_heads() {
+    let mut sim = cluster(2, [2, 3]);
+    let (lost, number) = (servers([2, 3]), save(&mut sim, 0, 100));
+    lost.iter().for_each(|server| sim.cut_power(*server));
+    sim.attack(&[sim.leader(RING)], Attack::FalseBusy);
+    let job =
+        sim.operate(async |operator| operator.watch(&operator.survey().await, &[RING], &[]).await.stopped);
+    assert_eq!(sim.finish(&job, JOB).unwrap(), [(RING, Stoppage::NoOutcome)].into());
+
+    assert!(recover(&mut sim, &lost).unwrap().iter().any(|head| head.ring == RING));
+    assert_eq!(save(&mut sim, 0, 100), number.next());
+    audit(&mut sim, number.next());
+}
+
 /// The commit votes for the last heads reach only the liar, which hides from the operator's first survey.
 #[test]
 fn a_certificate_that_a_liar_has_held_back_does_not_show_that_a_ring_saves() {
@@ -138,8 +155,9 @@ fn a_certificate_that_a_liar_has_held_back_does_not_show_that_a_ring_saves() {
         surveys += u32::from(is_survey);
         is_survey && surveys == 1
     });
-    let job = sim.operate(async |operator| operator.watch(&operator.survey().await, [RING]).await.stopped);
-    assert_eq!(sim.finish(&job, JOB).unwrap(), [RING].into());
+    let job =
+        sim.operate(async |operator| operator.watch(&operator.survey().await, &[RING], &[]).await.stopped);
+    assert_eq!(sim.finish(&job, JOB).unwrap(), [(RING, Stoppage::NoNewHead)].into());
 }
 
 #[test]
@@ -234,7 +252,8 @@ fn a_recovery_goes_on_from_the_checkpoint_of_a_member_that_has_lost_its_log() {
     // The spares and the secondaries have followed the rings past that checkpoint, and must go back.
     recover(&mut sim, &servers(0..3)).unwrap();
     assert_eq!(save(&mut sim, 1, 100), number.next());
-    sim.run_for(secs(30));
+    // A secondary waits up to 10 s before it copies a state again.
+    sim.run_for(secs(12));
     let secondary = ServerId(4);
     let job = sim.operate(async move |operator| operator.holdings(&[secondary]).await);
     let (held, _) = &sim.finish(&job, JOB).unwrap()[&secondary];

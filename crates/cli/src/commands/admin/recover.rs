@@ -25,7 +25,7 @@ pub async fn run(console: &Console, args: &Args) -> Result<()> {
     let mut planned = operator.plan_recovery(&operator.survey().await, &lost).await;
     planned.retain(|ring, _| args.ring.is_empty() || args.ring.contains(ring));
     if planned.is_empty() {
-        say!("Every ring asked about has just certified a new head, so there is nothing to recover.");
+        say!("Every ring asked about is saving, so there is nothing to recover.");
         return seats::announce(console).await;
     }
     let (mut plans, stopped) = (Vec::new(), planned.len());
@@ -63,7 +63,7 @@ fn findings(directory: &Directory, plan: &Recovery) -> String {
     };
     let why = match plan.survivors.len() {
         few if few < old.quorum() => format!("has {few} of the {} members it needs", old.quorum()),
-        enough => format!("certifies nothing, though {enough} members say that they can vote"),
+        enough => format!("saves nothing, though {enough} members say that they can vote"),
     };
     let missing = Vec::from_iter(old.servers().filter(|server| !plan.holders().contains(server)));
     let names = |servers: &[ServerId]| match servers {

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use keel_admin::{Operator, Progress, Remote, RingSurvey, STOPPED_AFTER, Stage, Survey, Watched};
+use keel_admin::{Operator, Progress, Remote, RingSurvey, STOPPED_AFTER, Stage, Stoppage, Survey, Watched};
 use keel_proof::{RingId, Role, Server, ServerId, Time};
 use keel_wire::admin::{Activity, Doubt, Holdings};
 use serde::Serialize;
@@ -39,7 +39,7 @@ pub struct Ring {
     pub faults: usize,
     pub epoch: u64,
     pub members: Vec<String>,
-    /// Whether it certified a new head while we watched.
+    /// Whether it certified a new head while we watched, and decided any test request.
     pub saving: bool,
     /// These three are of the newest certificate that any member showed.
     pub height: Option<u64>,
@@ -103,7 +103,7 @@ impl Status {
         let rings = survey
             .rings
             .values()
-            .map(|ring| judge.ring(ring, !stopped.contains(&ring.committee().ring)))
+            .map(|ring| judge.ring(ring, stopped.get(&ring.committee().ring).copied()))
             .collect();
         let mut findings = judge.findings;
         findings.sort_by_key(|finding| std::cmp::Reverse(finding.severity));
@@ -156,13 +156,19 @@ impl Judge<'_> {
         }
     }
 
-    fn ring(&mut self, ring: &RingSurvey, saving: bool) -> Ring {
+    fn ring(&mut self, ring: &RingSurvey, stoppage: Option<Stoppage>) -> Ring {
         let (directory, committee) = (self.operator.directory(), ring.committee());
         let age = ring.certificate().map(|certificate| self.asked.since(certificate.head.time));
-        if !saving {
-            let text = format!(
-                "no head was certified in the last {STOPPED_AFTER:?}: nothing is being saved; see docs/runbook.md"
-            );
+        if let Some(stoppage) = stoppage {
+            let text = match stoppage {
+                Stoppage::NoNewHead => {
+                    format!("no head was certified in {STOPPED_AFTER:?}: nothing is being saved")
+                }
+                Stoppage::NoOutcome => format!(
+                    "a test request got no outcome in {STOPPED_AFTER:?}: its leader lies, or is overloaded"
+                ),
+            };
+            let text = format!("{text}; see docs/runbook.md");
             self.find(Severity::Stopped, true, Some(committee.ring), text);
         }
         self.members(ring);
@@ -185,7 +191,7 @@ impl Judge<'_> {
             faults: committee.faults(),
             epoch: committee.epoch.0,
             members: committee.servers().map(|server| directory.server_name(server)).collect(),
-            saving,
+            saving: stoppage.is_none(),
             height: ring.certificate().map(|certificate| certificate.head.height.0),
             age_s: age.map(|age| age.as_secs_f64()),
             leader: certificate.map(|it| directory.server_name(committee.leader(it.view).server)),

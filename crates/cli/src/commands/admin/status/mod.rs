@@ -52,7 +52,7 @@ async fn look(args: &Args, options: &Options) -> Result<(Console, Status)> {
     let (operator, directory) = (&console.operator, console.directory());
     let servers = Vec::from_iter(directory.servers.keys().copied());
     let first = operator.survey().await;
-    let watched = operator.watch(&first, first.rings.keys().copied()).await;
+    let watched = operator.watch(&first, &Vec::from_iter(first.rings.keys().copied()), &[]).await;
     let status = Status::of(operator, &watched, &operator.holdings(&servers).await, args.full);
     Ok((console, status))
 }
