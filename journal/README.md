@@ -16,6 +16,7 @@ the day it was written, and [docs/benchmarks.md](../docs/benchmarks.md) has the 
 - [Importing from the catalog](importing-from-the-catalog.md): how a ring learns of a project
 - [Giving up a key, and what a stolen ring can reach](giving-up-a-key.md): one ring's trouble stays in that ring
 - [Judging a ring by its certificates](judging-a-ring.md): `status`, `recover`, and jobs that end
+- [Changing a whole project](changing-a-whole-project.md): settings, removal and new owners, when it spans rings
 - [Keys that are stolen later](keys-that-are-stolen-later.md): past members and retired administrators
 
 **Reads and clients**
@@ -23,6 +24,7 @@ the day it was written, and [docs/benchmarks.md](../docs/benchmarks.md) has the 
 - [Pushing or pulling content](pushing-or-pulling-content.md): we built both
 - [Fresh reads without proofs](fresh-reads-without-proofs.md): what a member attests
 - [When a client stops waiting](when-a-client-stops-waiting.md), and [reading past bad caches](reading-past-bad-caches.md)
+- [Renaming files](renaming-files.md): one request, and what that did to the collector
 - [Moving large files](moving-large-files.md): one uplink, seven members
 - [Syncing a folder](syncing-a-folder.md): which side changed, and links that lead outside
 - [The S3 gateway](the-s3-gateway.md): why the ring, and not the gateway, keeps the rules of versions, uploads and retries

@@ -52,6 +52,11 @@ pub enum Query {
         prefix: Key,
         from: (String, UploadId),
     },
+    /// A page of the users who have a right in the key's project, from this user on. The path only picks the ring.
+    Members {
+        key: Key,
+        from: PublicKey,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -70,6 +75,11 @@ pub enum Found {
     Gone(VersionNumber),
     Ledger(Ledger),
     Takeovers(Vec<Takeover>),
+    /// Revoked users are among them. `next` is the `from` of the following page.
+    Members {
+        members: Vec<(PublicKey, Right)>,
+        next: Option<PublicKey>,
+    },
     /// `None` if there is no such upload, or it has ended.
     Parts(Option<PartsPage>),
     Uploads(UploadsPage),
@@ -109,6 +119,7 @@ impl Query {
             | Self::History { key, .. }
             | Self::Ledger(key)
             | Self::Takeovers(key)
+            | Self::Members { key, .. }
             | Self::Parts { key, .. } => Some(key.clone()),
             Self::List { prefix, from, .. } | Self::Uploads { prefix, from: (from, _) } => {
                 Some(Key::new(prefix.project, from.max(&prefix.path)))
@@ -121,9 +132,11 @@ impl Query {
     /// The project that it asks about. An outcome is of none.
     pub fn project(&self) -> Option<ProjectId> {
         match self {
-            Self::Latest(key) | Self::Version(key, _) | Self::Ledger(key) | Self::Takeovers(key) => {
-                Some(key.project)
-            }
+            Self::Latest(key)
+            | Self::Version(key, _)
+            | Self::Ledger(key)
+            | Self::Takeovers(key)
+            | Self::Members { key, .. } => Some(key.project),
             Self::History { key, .. } | Self::List { prefix: key, .. } => Some(key.project),
             Self::Parts { key, .. } | Self::Uploads { prefix: key, .. } => Some(key.project),
             Self::Right(project, _) => Some(*project),
@@ -139,6 +152,7 @@ impl Query {
             | Self::History { key, .. }
             | Self::Ledger(key)
             | Self::Takeovers(key)
+            | Self::Members { key, .. }
             | Self::Parts { key, .. } => range.contains(key),
             Self::List { prefix, from, .. } | Self::Uploads { prefix, from: (from, _) } => {
                 range.contains(&Key::new(prefix.project, from.max(&prefix.path)))

@@ -45,6 +45,10 @@ impl Execution {
         project: ProjectId,
         grants: &[(PublicKey, Option<Right>)],
     ) -> Step {
+        for (user, right) in grants {
+            // The right could never be used.
+            require(right.is_none() || !self.state.is_revoked(user)?, Refusal::Invalid)?;
+        }
         self.set_grants(project, &grants.iter().copied().collect())?;
         Ok(self.advance_revision(project)?)
     }

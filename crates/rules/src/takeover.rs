@@ -24,7 +24,6 @@ impl Execution {
             return Ok(());
         }
         require(self.time <= *expires, Refusal::Outdated)?;
-        require(!self.state.is_revoked(owner)?, Refusal::Invalid)?;
         self.change_rights(project.id, &[(*owner, Some(Right::Own))])?;
         Ok(self.state.add_takeover(project.id, Takeover { order, owner: *owner, time: self.time })?)
     }

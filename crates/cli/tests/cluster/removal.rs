@@ -1,11 +1,13 @@
 //! Removing a project that has split either happens or leaves it whole.
 
+use std::process::Stdio;
+
 use keel_client::{Class, Error, Recency, User};
 use keel_proof::catalog::project_key;
 use keel_proof::removal::{FreezeProof, History};
 use keel_proof::{Condition, Key, Metadata, Op, Outcome, ProjectId, Refusal, VersionNumber};
 
-use crate::harness::Cluster;
+use crate::harness::{Cluster, Process};
 use crate::projects::Shell;
 
 /// A project in two rings with no live files, which keeps version 1 of `a`.
@@ -117,4 +119,55 @@ async fn a_removal_that_stops_after_its_commit_is_finished_by_running_it_again()
     shell.fails("project rm reef", 3, "no project named");
     let erased = owner.history(&Key::new(project, "a"), None, 9, Recency::Fresh).await;
     assert_eq!(erased.unwrap_err().class(), Class::NotFound);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_removal_that_is_killed_while_its_ring_splits_happens_or_leaves_the_project_whole() {
+    let cluster = Cluster::start();
+    let (shell, owner) = (Shell::new(&cluster), cluster.profile().connect().unwrap());
+    for (round, frozen_rings) in [1, 2, 2, usize::MAX].into_iter().enumerate() {
+        let name = format!("killed{round}");
+        let project = split_project(&shell, &owner, &name).await;
+        let start = |line: String| {
+            Process(shell.command(&line).stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap())
+        };
+        let mut split = start(format!("admin split --at {name}/t --yes"));
+        let mut removal = start(format!("project rm --erase-history {name}"));
+        while removal.0.try_wait().unwrap().is_none()
+            && let Ok(parts) = owner.ledgers(project, Recency::Fresh).await
+            && parts.iter().filter(|part| part.frozen).count() < frozen_rings
+        {}
+        drop(removal);
+        split.0.wait().unwrap();
+
+        // A request that was under way may still commit the removal, but not after a save has succeeded.
+        let save =
+            async |path| owner.save(&Key::new(project, path), "new".into(), Condition::Always).await?.saved();
+        if save("n").await.is_ok() {
+            assert_whole(&shell, &name);
+        } else {
+            shell.fails(&format!("project rm {name}"), 3, "no project named");
+            for path in ["b", "n", "y"] {
+                assert!(matches!(save(path).await, Err(Error::Refused(Refusal::NoProject))), "{path}");
+            }
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_removal_commits_only_the_freeze_that_passed_its_check() {
+    let cluster = Cluster::start();
+    let (shell, owner) = (Shell::new(&cluster), cluster.profile().connect().unwrap());
+    shell.run("project create reef");
+    let project = owner.client().project("reef").await.unwrap().id;
+    let overtaken_by_a_writer_and_another_removal = async {
+        shell.run("cp keel://demo/hello.txt keel://reef/a");
+        shell.run("rm keel://reef/a");
+        freeze(&owner, project, "").await;
+        Ok(())
+    };
+    let removed =
+        owner.remove_project_if("reef", History::MustBeEmpty, overtaken_by_a_writer_and_another_removal);
+    assert!(matches!(removed.await, Err(Error::Refused(Refusal::Cancelled))));
+    shell.run("cat --version 1 keel://reef/a");
 }

@@ -70,3 +70,27 @@ async fn a_change_that_was_cut_short_is_reported_and_finished_by_the_next() {
     assert_eq!(shell.json("project set demo", "in_step"), [true]);
     assert_eq!(shell.json("project show demo", "keep_versions"), [1]);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_right_that_only_some_rings_have_is_listed_and_can_be_taken_away() {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    let owner = cluster.profile().connect().unwrap();
+    let project = owner.client().project("demo").await.unwrap().id;
+    // More than one page of them.
+    let key = |number: u32| SecretKey::from_seed(keel_proof::Hash::of("member", &number).0).public();
+    let readers = (1..=1200).map(|number| (key(number), Some(Right::Read))).collect();
+    owner.share(project, readers).await.unwrap().saved().unwrap();
+    shell.run("admin split --at demo/m --yes");
+
+    let revision = owner.ledgers(project, Recency::Fresh).await.unwrap()[1].revision;
+    let stray = keel_proof::Op::CopyRights { revision, grants: vec![(key(0), Some(Right::Write))] };
+    owner.submit(&owner.prepare(Key::new(project, "m"), stray).unwrap()).await.unwrap().saved().unwrap();
+    let members = shell.run("project members demo");
+    let flagged = Vec::from_iter(members.lines().filter(|line| line.contains("in some rings only")));
+    assert_eq!((members.lines().count(), flagged.len()), (1202, 1));
+    assert!(flagged[0].starts_with(&format!("{}  write", key(0))), "{flagged:?}");
+
+    shell.run(&format!("unshare demo {}", key(0)));
+    assert_eq!(shell.json("project members demo", "in_step"), [true; 1201]);
+}

@@ -3,8 +3,10 @@
 //! No step rests on this client's word, so it may stop anywhere. Before the catalog commits, the project is whole,
 //! and the next writer who meets a frozen ring thaws it. Afterwards the project is gone.
 
+use std::ops::RangeToInclusive;
+
 use keel_proof::catalog::{Record, project_key, removal_key};
-use keel_proof::removal::{FreezeProof, History};
+use keel_proof::removal::{FreezeProof, History, Removal};
 use keel_proof::{Key, KeyRange, Ledger, Op, Outcome, ProjectId, Query, Refusal};
 
 use super::{Pick, User};
@@ -13,30 +15,44 @@ use crate::{Certified, Error, Recency};
 /// A proof is made again only when its ring has begun a new epoch meanwhile.
 const PROOF_ATTEMPTS: usize = 8;
 
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Fate {
-    Kept,
-    Removed,
-}
-
 impl User {
     /// Removes a project that this user owns and that has no live files, and frees its name. After an error
     /// other than an outage, the project is as it was.
     pub async fn remove_project(&self, name: &str, history: History) -> Result<(), Error> {
+        self.remove_project_if(name, history, async { Ok(()) }).await
+    }
+
+    /// As [`Self::remove_project`], for a caller with a condition of its own. `check` runs while every ring is
+    /// frozen, so what it reads still holds if the removal commits.
+    pub async fn remove_project_if<E: From<Error>>(
+        &self,
+        name: &str,
+        history: History,
+        check: impl Future<Output = Result<(), E>>,
+    ) -> Result<(), E> {
         let Some(project) = self.client.look_up_project(name, Recency::Fresh).await? else {
             self.finish_earlier_removal(name).await?;
-            return Err(Error::no_project(name));
+            return Err(Error::no_project(name).into());
         };
-        let (project, rings) = (project.id, KeyRange::of(project.id));
-        match self.freeze_and_commit(name, project, history).await {
+        let rings = KeyRange::of(project.id);
+        // Some rings may not have heard that an earlier attempt was cancelled.
+        let removal = self.import_removal(&rings).await.map_err(Error::unfinished_if_unknown)?;
+        let commit = async {
+            self.freeze(name, &rings, history).await.map_err(Error::unfinished_if_unknown)?;
+            check.await?;
+            Ok(self.commit_removal(name, &removal).await.map_err(Error::unfinished_if_unknown)?)
+        };
+        match commit.await {
             Ok(()) => _ = self.import_removal(&rings).await.map_err(Error::unfinished)?,
             // A commit that went unanswered may have applied, and then the cancellation comes too late.
-            Err(error) if self.cancel_removal(&rings).await.ok() != Some(Fate::Removed) => {
-                return Err(error.unfinished_if_unknown());
+            Err(error) if !self.cancel_removal(&rings).await.is_ok_and(|it| it.is_committed()) => {
+                return Err(error);
             }
             Err(_) => {}
         }
-        self.client.look_up_project(name, Recency::NEVER_BACKWARD).await.map(drop)
+        // It only brings the name that this client remembers up to date.
+        _ = self.client.look_up_project(name, Recency::NEVER_BACKWARD).await;
+        Ok(())
     }
 
     /// Fresh evidence of this user's own right in a project, for a [`FreezeProof`].
@@ -51,46 +67,51 @@ impl User {
         self.cancel_removal(&ring).await.map(drop)
     }
 
-    async fn freeze_and_commit(&self, name: &str, project: ProjectId, history: History) -> Result<(), Error> {
-        let rings = KeyRange::of(project);
-        // Some rings may not have heard that an earlier attempt was cancelled.
-        self.import_removal(&rings).await?;
-        let mut frozen = self.submit_across(&rings, Op::Freeze(history)).await?;
+    async fn freeze(&self, name: &str, rings: &KeyRange, history: History) -> Result<(), Error> {
+        let mut frozen = self.submit_across(rings, Op::Freeze(history)).await?;
         if frozen.value == Outcome::Refused(Refusal::NoProject) {
             // The project's creation was cut short.
-            self.import(self.prove(project_key(name), Recency::NEVER_BACKWARD).await?, &rings).await?;
-            frozen = self.submit_across(&rings, Op::Freeze(history)).await?;
+            self.import(self.prove(project_key(name), Recency::NEVER_BACKWARD).await?, rings).await?;
+            frozen = self.submit_across(rings, Op::Freeze(history)).await?;
         }
-        frozen.saved()?;
-        let mut next = Some(rings.start);
+        frozen.saved().map(drop)
+    }
+
+    /// A freeze of any later attempt is someone else's, and may have passed no check.
+    async fn commit_removal(
+        &self,
+        name: &str,
+        &Removal { project, attempt, .. }: &Removal,
+    ) -> Result<(), Error> {
+        let mut next = Some(Key::new(project, ""));
         while let Some(key) = next {
-            let shown = self.show_freeze(&key, project_key(name), Op::Remove).await?;
+            let shown = self.show_freeze(&key, ..=attempt, project_key(name), Op::Remove).await?;
             next = shown.ok_or(Error::Refused(Refusal::Cancelled))?.next_part(project);
         }
         Ok(())
     }
 
     /// Cancels the attempt for which the first of these rings is frozen, and tells them all what the catalog decided.
-    async fn cancel_removal(&self, rings: &KeyRange) -> Result<Fate, Error> {
+    async fn cancel_removal(&self, rings: &KeyRange) -> Result<Removal, Error> {
         let record = removal_key(rings.start.project);
-        let cancelled = self.show_freeze(&rings.start, record, Op::CancelRemoval).await;
+        let cancelled = self.show_freeze(&rings.start, ..=u64::MAX, record, Op::CancelRemoval).await;
+        let removal = self.import_removal(rings).await?;
         // Once any ring has erased the project, no right can be proved, but the decision can still be read.
-        match self.import_removal(rings).await? {
-            Fate::Kept => cancelled.map(|_| Fate::Kept),
-            Fate::Removed => Ok(Fate::Removed),
-        }
+        if removal.is_committed() { Ok(removal) } else { cancelled.map(|_| removal) }
     }
 
-    /// Proves to the catalog that the ring of `key` is frozen, and gives that ring's ledger. `None` if it is not frozen.
+    /// Proves to the catalog that the ring of `key` is frozen, and gives that ring's ledger. `None` unless it is
+    /// frozen for one of these attempts.
     async fn show_freeze(
         &self,
         key: &Key,
+        attempts: RangeToInclusive<u64>,
         record: Key,
         op: fn(Box<FreezeProof>) -> Op,
     ) -> Result<Option<Certified<Ledger>>, Error> {
         for _ in 0..PROOF_ATTEMPTS {
             let ledger = self.ledger_at(key, Recency::Fresh).await?;
-            if !ledger.frozen {
+            if !ledger.frozen || !attempts.contains(&ledger.removal_attempt) {
                 return Ok(None);
             }
             let right = self.prove_right(key.project).await?;
@@ -108,16 +129,16 @@ impl User {
     }
 
     /// Brings the catalog's latest decision, if it has made one, into these rings of one project.
-    async fn import_removal(&self, rings: &KeyRange) -> Result<Fate, Error> {
+    async fn import_removal(&self, rings: &KeyRange) -> Result<Removal, Error> {
         let key = removal_key(rings.start.project);
         let found = self.stat(&key, Pick::Latest, Recency::Fresh).await?;
         let Some(Record::Removal(removal)) =
             found.as_ref().and_then(|it| Record::from_metadata(&it.metadata))
         else {
-            return Ok(Fate::Kept);
+            return Ok(Removal::begin(rings.start.project, 0));
         };
         self.import(self.fact(key, found), rings).await?;
-        Ok(if removal.is_committed() { Fate::Removed } else { Fate::Kept })
+        Ok(removal)
     }
 
     /// If the name's last project was removed by a client that stopped before the rings had erased it.

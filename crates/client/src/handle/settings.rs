@@ -4,6 +4,8 @@
 //! then copied to the other rings, each on condition that nothing else was copied there meanwhile. So changes
 //! that run at once leave every ring with what the first ring decided last.
 
+use std::collections::BTreeMap;
+
 use futures_util::future::try_join_all;
 use keel_proof::{Found, Key, Op, Outcome, ProjectId, PublicKey, Query, Refusal, Right, Setting, Settings};
 
@@ -40,6 +42,30 @@ impl User {
             next = self.copy_rights(&key, &grants).await.map_err(Error::unfinished)?.next_part(project);
         }
         Ok(decided)
+    }
+
+    /// Who has what right, in each of the project's rings. The rings differ only while a change is under way, or
+    /// after one was cut short.
+    pub async fn members(
+        &self,
+        project: ProjectId,
+        recency: Recency,
+    ) -> Result<Vec<BTreeMap<PublicKey, Right>>, Error> {
+        let (mut next_ring, mut rings) = (Some(Key::new(project, "")), Vec::new());
+        while let Some(key) = next_ring.take() {
+            let (mut next_user, mut here) = (Some(PublicKey([0; 32])), BTreeMap::new());
+            while let Some(from) = next_user {
+                let (reading, evidence) =
+                    self.ask(&key, Query::Members { key: key.clone(), from }, None, recency).await?;
+                let Found::Members { members, next } = reading.found else {
+                    unreachable!("members were looked up")
+                };
+                here.extend(members);
+                (next_user, next_ring) = (next, evidence.next_part(project));
+            }
+            rings.push(here);
+        }
+        Ok(rings)
     }
 
     async fn decide(&self, project: ProjectId, op: Op) -> Result<Certified<Outcome>, Error> {

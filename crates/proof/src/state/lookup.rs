@@ -21,6 +21,7 @@ pub(super) fn answer(map: &mut Reader<impl Fetch>, range: &KeyRange, query: &Que
         }
         Query::Outcome(request) => outcome(map, request).map(Found::Outcome),
         Query::Right(project, user) => right(map, *project, user).map(Found::Right),
+        Query::Members { key, from } => members(map, key.project, from),
         Query::Takeovers(key) => Ok(Found::Takeovers(
             map.get(&section(key.project, Part::Ledger), schema::TAKEOVERS)?.unwrap_or_default(),
         )),
@@ -54,6 +55,21 @@ pub(super) fn right(
         return Ok(None);
     }
     map.get(&section(project, Part::Rights), &user.0)
+}
+
+fn members(map: &mut Reader<impl Fetch>, project: ProjectId, from: &PublicKey) -> Lookup<Found> {
+    let (mut members, mut cursor) = (Vec::new(), map.section(&section(project, Part::Rights))?);
+    let mut item = cursor.seek(map, &from.0)?;
+    while let Some(grant) = item
+        && let Ok(user) = grant.key().try_into().map(PublicKey)
+    {
+        if members.len() == PAGE_ITEMS as usize {
+            return Ok(Found::Members { members, next: Some(user) });
+        }
+        members.push((user, grant.decode()?));
+        item = cursor.next(map)?;
+    }
+    Ok(Found::Members { members, next: None })
 }
 
 /// Numbers run from 1 without a gap, so one below the latest that is not in the history was there once.

@@ -67,3 +67,18 @@ fn a_takeover_founds_no_project() {
     let outcome = ring.run(GUEST, file(""), ring.takeover_of(project(), &ADMINISTRATORS));
     assert_eq!(outcome, Outcome::Refused(Refusal::NoProject));
 }
+
+#[test]
+fn a_revoked_key_is_given_no_right_by_an_owner_or_by_the_administrators() {
+    let (mut ring, mut catalog) = (Ring::with_project(), Ring::catalog());
+    assert_eq!(
+        [catalog.publish(&[(1, user(GUEST, true))]), ring.import(catalog.fact(&user(GUEST, true)))],
+        [DONE; 2]
+    );
+    assert_eq!(ring.run(OWNER, file(""), ring.takeover_of(project(), &ADMINISTRATORS)), INVALID);
+    let share = |right| Op::Share { grants: vec![(public(GUEST), right)] };
+    assert_eq!(
+        [Some(Right::Read), None].map(|right| ring.run(OWNER, file(""), share(right))),
+        [INVALID, DONE]
+    );
+}

@@ -95,14 +95,15 @@ pub async fn delete_bucket(
 ) -> Reply<DeleteBucketOutput> {
     let mut bucket = account.bucket(&request.input.bucket).await?;
     bucket.recency = Recency::Fresh;
-    // Without a right there is nothing to look at, but there may be a removal to finish.
-    if account.user.right(bucket.project, Recency::Fresh).await?.is_some()
-        && account.user.versioning(bucket.project, Recency::Fresh).await? != Versioning::Never
-        && bucket.shows_versions("").await?
-    {
-        fail!(BucketNotEmpty, "delete every version and delete marker first");
-    }
-    account.user.remove_project(&request.input.bucket, History::Erase).await?;
+    let shows_no_versions = async {
+        if account.user.versioning(bucket.project, Recency::Fresh).await? != Versioning::Never
+            && bucket.shows_versions("").await?
+        {
+            fail!(BucketNotEmpty, "delete every version and delete marker first");
+        }
+        Result::<()>::Ok(())
+    };
+    account.user.remove_project_if(&request.input.bucket, History::Erase, shows_no_versions).await?;
     Ok(S3Response::new(Default::default()))
 }
 

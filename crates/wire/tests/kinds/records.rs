@@ -78,6 +78,7 @@ fn requests(pins: &mut Pins) {
         Query::Takeovers(key()),
         Query::Parts { key: key(), upload: UPLOAD, from: 2, limit: 3 },
         Query::Uploads { prefix: key(), from: ("from".into(), UPLOAD) },
+        Query::Members { key: key(), from: USER },
     ]);
 }
 

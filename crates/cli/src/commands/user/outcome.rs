@@ -21,7 +21,7 @@ Example:
   keel outcome keel://demo/notes.txt REQUEST"
 )]
 pub struct Args {
-    /// The file that the update was for.
+    /// The file that the update was for. For a move, the destination that the error names.
     #[arg(value_parser = Address::of_file)]
     address: Address,
     /// As the update's error gave it.

@@ -8,8 +8,8 @@ use serde_json::json;
 
 use super::address::project_name;
 use super::desk::{Desk, site_named};
-use super::settings;
 use super::show::Line;
+use super::{settings, share};
 
 /// Create, list, set up and remove projects.
 #[derive(clap::Subcommand)]
@@ -35,6 +35,11 @@ pub enum Command {
         #[arg(value_parser = project_name)]
         name: String,
     },
+    /// List who has a right in a project.
+    Members {
+        #[arg(value_parser = project_name)]
+        name: String,
+    },
     Set(settings::Set),
     Rm(settings::Remove),
 }
@@ -44,6 +49,7 @@ pub async fn run(desk: &Desk, command: &Command) -> Result<()> {
         Command::Create { name, home, faults } => create(desk, name, home.as_deref(), *faults).await,
         Command::Ls => list(desk).await,
         Command::Show { name } => settings::show(desk, name).await,
+        Command::Members { name } => share::members(desk, name).await,
         Command::Set(args) => settings::set(desk, args).await,
         Command::Rm(args) => settings::remove(desk, args).await,
     }

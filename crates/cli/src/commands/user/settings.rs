@@ -138,10 +138,17 @@ fn line(name: &str, parts: &[Certified<Ledger>]) -> Line {
         let advice = format!("some rings still have older settings; `keel project set {name}` updates them");
         rows.push(("warning", advice));
     }
+    let frozen = parts.iter().any(|part| part.frozen);
+    if frozen {
+        rows.push((
+            "warning",
+            "a removal has begun; the next save cancels it, unless it has been decided".into(),
+        ));
+    }
     let json = json!({
         "name": name, "files": files, "live_bytes": live_bytes, "old_versions": old_versions, "old_bytes": old_bytes,
         "keep_seconds": keep_seconds, "keep_versions": keep_versions, "quota": quota, "room": room,
-        "in_step": in_step,
+        "in_step": in_step, "frozen": frozen,
     });
     Line { text: show::table(&rows), json }
 }

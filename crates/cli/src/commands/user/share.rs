@@ -1,4 +1,6 @@
-//! `keel share` and `keel unshare`
+//! `keel share`, `keel unshare` and `keel project members`
+
+use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, Result};
 use keel_client::{Error, Recency};
@@ -67,7 +69,8 @@ async fn grant(desk: &Desk, target: &Target, right: Option<Right>, effect: &str)
     let outcome = desk.user.share(project.id, vec![(key, right)]).await?;
     match outcome.saved() {
         Err(error @ Error::Refused(Refusal::Invalid)) => {
-            return Err(error).context("a project must keep an owner, and a key must be sound");
+            return Err(error)
+                .context("a project must keep an owner, and a key must be sound and not revoked");
         }
         result => result?,
     };
@@ -78,6 +81,33 @@ async fn grant(desk: &Desk, target: &Target, right: Option<Right>, effect: &str)
         "certificate": show::certificate(&desk.user.client().directory(), &outcome),
     });
     desk.show([Line { text: format!("{} {effect} keel://{}", printable(&target.user), project.name), json }])
+}
+
+pub async fn members(desk: &Desk, name: &str) -> Result<()> {
+    let project = desk.user.client().project(name).await?.id;
+    let rings = desk.user.members(project, desk.recency).await?;
+    let users = desk.user.client().users(desk.recency).await?;
+    let users = BTreeMap::from_iter(users.iter().map(|user| (user.key, user)));
+    let line = |key: &PublicKey| {
+        // The most that the user may do anywhere is what an owner needs to know.
+        let rights = BTreeSet::from_iter(rings.iter().map(|ring| ring.get(key)));
+        let right = rights.last().copied().flatten().map(|right| format!("{right:?}").to_lowercase());
+        let (name, revoked) =
+            (users.get(key).map(|user| &user.name), users.get(key).is_some_and(|user| user.revoked));
+        let remark = match (revoked, rights.len() == 1) {
+            (true, _) => "  (revoked)",
+            (false, false) => {
+                "  (in some rings only; run `keel share` or `keel unshare` for this user again)"
+            }
+            (false, true) => "",
+        };
+        let shown = name.map_or("not enrolled".into(), |name| printable(name));
+        Line {
+            text: format!("{key}  {:<5}  {shown}{remark}", right.as_deref().unwrap_or_default()),
+            json: json!({ "user": key.to_string(), "name": name, "right": right, "revoked": revoked, "in_step": rights.len() == 1 }),
+        }
+    };
+    desk.show(BTreeSet::from_iter(rings.iter().flat_map(BTreeMap::keys)).into_iter().map(line))
 }
 
 pub async fn key_of(desk: &Desk, user: &str) -> Result<PublicKey> {
