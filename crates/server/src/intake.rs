@@ -12,7 +12,6 @@ use keel_machine::{Action, Link, Notice, Part, Peer};
 use keel_net::{Inbox, PerKey};
 use keel_proof::limits::BATCH_ENTRIES;
 use keel_proof::{Entry, Invalid, Verifier};
-use keel_wire::ring::{ToMember, ToRing};
 use keel_wire::{Lane, Message};
 use tokio::sync::Mutex;
 use tokio::task::coop::consume_budget;
@@ -51,7 +50,7 @@ impl Inbox for Intake {
         };
         let Some(mailbox) = self.world.mailboxes.get(part) else { return };
         // The part still gets the message: it tells a client why, and complains of a leader.
-        if let Err(why) = self.check_signatures(payer, entries(&message)).await {
+        if let Err(why) = self.check_signatures(payer, message.users_entries()).await {
             self.blame(part, from, why);
         }
         mailbox.post(payer, message, bytes).await;
@@ -109,17 +108,5 @@ impl Intake {
 
     fn blame(&self, part: Part, peer: Peer, why: Invalid) {
         self.world.perform(part, Action::Notice(Notice::Misbehaved { peer, why }));
-    }
-}
-
-fn entries(message: &Message) -> &[Entry] {
-    match message {
-        Message::Ring(
-            ToRing::Submit { update, .. } | ToRing::Member { message: ToMember::Forward { update, .. }, .. },
-        ) => std::slice::from_ref(&update.entry),
-        Message::Ring(ToRing::Member { message: ToMember::Propose { parcel, .. }, .. }) => {
-            &parcel.block.batch.entries
-        }
-        _ => &[],
     }
 }

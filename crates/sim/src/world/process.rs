@@ -15,7 +15,7 @@ use keel_tree::Holder;
 use keel_wire::Message;
 
 use super::disk::SimulatedDisk;
-use super::processor::{NetworkThreads, PartThread, Processors, connection_of};
+use super::processor::{Letter, NetworkThreads, PartThread, Processors};
 use super::storage::{Finish, Storage};
 use crate::{Dice, Shape};
 
@@ -103,7 +103,7 @@ impl Process {
             Task::Input(part, Input::Message(from, message)) if from != Peer::Server(self.context.me) => {
                 self.admit(now, part, from, message, out);
             }
-            Task::Input(part, input) => self.receive(now, part, input, out),
+            Task::Input(part, input) => self.handle(now, part, input, out),
             Task::Poll(part) => {
                 if let Some(at) = self.thread_of(part)
                     && self.threads[at].next_poll.take_if(|due| *due <= now.instant).is_some()
@@ -127,26 +127,40 @@ impl Process {
         self.threads.iter().position(|thread| thread.part == part)
     }
 
-    fn receive(&mut self, now: Now, part: Part, input: Input, out: &mut Vec<Effect>) {
-        let Some(at) = self.thread_of(part) else { return };
-        match connection_of(&input).filter(|_| self.processors.is_some()) {
-            Some(connection) => {
-                if self.network.receive(connection, part, input) {
+    /// As the server's intake does. A message whose account is in debt comes again when the debt is paid.
+    fn admit(&mut self, now: Now, part: Part, from: Peer, message: Message, out: &mut Vec<Effect>) {
+        let account = self.admission.account(now.instant, from);
+        let wait = self.admission.opens(account).since(now.instant);
+        if !wait.is_zero() {
+            return out.push(Effect::Later(wait, Task::Input(part, Input::Message(from, message))));
+        }
+        let bytes = borsh::object_length(&message).expect("a message can be encoded");
+        match self.admission.admit(now.instant, (from, account), &message, bytes) {
+            Ok(()) if self.processors.is_none() => self.handle(now, part, Input::Message(from, message), out),
+            Ok(()) => {
+                if self.network.receive(part, Letter { from, account, message }) {
                     self.finish_reading(now, out);
                 }
             }
-            None => self.handle(now, at, input, out),
+            Err(Refusal::Unexpected) => {}
+            Err(Refusal::Offence(why)) => {
+                let caught = Action::Notice(Notice::Misbehaved { peer: from, why });
+                self.admission.observe(now.instant, &caught);
+                out.push(Effect::Outward(caught));
+            }
         }
     }
 
-    /// Hands over what the network's threads were reading, and has them read the next input.
+    /// Hands over what the network's threads were reading, and has them read the next message.
     fn finish_reading(&mut self, now: Now, out: &mut Vec<Effect>) {
-        if let Some((part, input)) = self.network.finish_reading()
+        let Some(processors) = self.processors else { return };
+        if let Some((part, letter)) = self.network.finish_reading()
             && let Some(at) = self.thread_of(part)
         {
-            self.handle(now, at, input, out);
+            self.threads[at].timed.mailbox.post(letter);
+            self.wake(now, at, out);
         }
-        let time = self.processors.and_then(|it| self.network.begin_reading(now, it, &self.context.verifier));
+        let time = self.network.begin_reading(now, processors, &self.context.verifier, &mut self.admission);
         out.extend(time.map(|time| Effect::Later(time, Task::FinishReading)));
     }
 
@@ -157,7 +171,7 @@ impl Process {
         self.actions.iter().for_each(|action| self.network.charge_for_sending(now, processors, action));
         self.perform(now, at, out);
         let Thread { part, machine, timed, .. } = &mut self.threads[at];
-        match timed.step(now, processors, machine.as_mut()) {
+        match timed.step(now, processors, machine.as_mut(), &mut self.admission) {
             Some(time) => out.push(Effect::Later(time, Task::FinishStep(*part))),
             None => self.poll_at_deadline(now, at, out),
         }
@@ -169,28 +183,13 @@ impl Process {
         }
     }
 
-    /// As the server's intake does. A message whose account is in debt comes again when the debt is paid.
-    fn admit(&mut self, now: Now, part: Part, from: Peer, message: Message, out: &mut Vec<Effect>) {
-        let account = self.admission.account(now.instant, from);
-        let wait = self.admission.opens(account).since(now.instant);
-        if !wait.is_zero() {
-            return out.push(Effect::Later(wait, Task::Input(part, Input::Message(from, message))));
+    fn handle(&mut self, now: Now, part: Part, input: Input, out: &mut Vec<Effect>) {
+        let Some(at) = self.thread_of(part) else { return };
+        if let Input::Gone(link) = input {
+            self.admission.gone(link);
         }
-        let bytes = borsh::object_length(&message).expect("a message can be encoded");
-        match self.admission.admit(now.instant, (from, account), &message, bytes) {
-            Ok(()) => self.receive(now, part, Input::Message(from, message), out),
-            Err(Refusal::Unexpected) => {}
-            Err(Refusal::Offence(why)) => {
-                let caught = Action::Notice(Notice::Misbehaved { peer: from, why });
-                self.admission.observe(now.instant, &caught);
-                out.push(Effect::Outward(caught));
-            }
-        }
-    }
-
-    fn handle(&mut self, now: Now, at: usize, input: Input, out: &mut Vec<Effect>) {
         if self.processors.is_some() {
-            self.threads[at].timed.post(input);
+            self.threads[at].timed.mailbox.tell(input);
             return self.wake(now, at, out);
         }
         self.threads[at].machine.handle(now, input, &mut self.actions);

@@ -32,6 +32,10 @@ pub struct Processors {
 }
 
 impl Processors {
+    pub(super) fn time_for(self, work: Work) -> Duration {
+        Duration::from_nanos(nanoseconds(work)) * self.slowdown
+    }
+
     /// How long a part's thread takes to do this work, and to carry out the actions that came of it.
     pub(super) fn on_a_part(self, work: Work, actions: &[Action]) -> Duration {
         let beyond_the_least = |action: &Action| match action {

@@ -1,34 +1,36 @@
 //! Processors that take time. A server's work waits for the thread that does it, in the order of the real server.
 //!
-//! The network's threads read each connection in turn, and check users' signatures ahead. Each part's thread takes
+//! The network's threads read for each account in turn, and check users' signatures ahead. Each part's thread takes
 //! a run of inputs from its mailbox, and is then polled. Every thread has a core to itself. A mailbox has no bound,
 //! so a backlog stands here that would really stand in the sender's outbox.
 
 mod costs;
+mod mailbox;
 
-use std::collections::VecDeque;
 use std::time::Duration;
 
+use keel_machine::admission::{Account, Admission};
 use keel_machine::{Action, Input, Instant, Machine, Now, Part, Peer, Turns};
 use keel_proof::{Verifier, Work};
-use keel_wire::Lane;
+use keel_wire::{Lane, Message};
 
 pub use costs::Processors;
 
 use super::traffic::size_of;
+use mailbox::Mailbox;
 
-/// As in the server's mailbox: the most messages of servers, and of clients, between two polls.
-const SERVER_RUN: usize = 512;
-const CLIENT_RUN: usize = 128;
-
-/// A server has a connection for each lane. A client's link is one connection, whatever it carries.
-type Connection = (Peer, Option<Lane>);
+/// A message that was admitted.
+pub struct Letter {
+    pub from: Peer,
+    pub account: Account,
+    pub message: Message,
+}
 
 /// The threads of the network, taken together.
 #[derive(Default)]
 pub struct NetworkThreads {
-    unread: Turns<Connection, (Part, Input)>,
-    reading: Option<(Part, Input)>,
+    unread: Turns<(Account, Lane), (Part, Letter)>,
+    reading: Option<(Part, Letter)>,
     free_at: Instant,
 }
 
@@ -36,12 +38,7 @@ pub struct NetworkThreads {
 pub struct PartThread {
     pub is_busy: bool,
     pub must_poll: bool,
-    /// The mailbox. Inputs leave it in this order.
-    own: VecDeque<Input>,
-    servers: Turns<Connection, Input>,
-    clients: Turns<Connection, Input>,
-    /// What is left to handle before the next poll.
-    run: VecDeque<Input>,
+    pub mailbox: Mailbox,
     /// Of the step that is under way. They are carried out when it ends.
     pub actions: Vec<Action>,
     pub time_spent: Duration,
@@ -49,28 +46,28 @@ pub struct PartThread {
 
 impl NetworkThreads {
     /// Returns whether they were idle, and must be given their next step.
-    pub fn receive(&mut self, connection: Connection, part: Part, input: Input) -> bool {
-        self.unread.push(connection, (part, input));
+    pub fn receive(&mut self, part: Part, letter: Letter) -> bool {
+        self.unread.push((letter.account, letter.message.lane()), (part, letter));
         self.reading.is_none()
     }
 
-    pub fn finish_reading(&mut self) -> Option<(Part, Input)> {
+    pub fn finish_reading(&mut self) -> Option<(Part, Letter)> {
         self.reading.take()
     }
 
-    /// Returns how long it is until the next input has been read, if one waits.
+    /// Returns how long it is until the next message has been read, if one waits.
     pub fn begin_reading(
         &mut self,
         now: Now,
         processors: Processors,
         verifier: &Verifier,
+        admission: &mut Admission,
     ) -> Option<Duration> {
-        let (_, input) = self.reading.insert(self.unread.pop()?.1);
-        if let Input::Message(_, message) = input {
-            let work = Work::of(|| _ = verifier.foresee(message.users_entries()));
-            let time = processors.on_the_network(work, 1, size_of(message));
-            self.occupy(now, time);
-        }
+        let (_, Letter { from, account, message }) = self.reading.insert(self.unread.pop()?.1);
+        let work = Work::of(|| _ = verifier.foresee(message.users_entries()));
+        admission.charge(now.instant, (*from, *account), processors.time_for(work));
+        let time = processors.on_the_network(work, 1, size_of(message));
+        self.occupy(now, time);
         Some(self.free_at.since(now.instant))
     }
 
@@ -90,49 +87,33 @@ impl NetworkThreads {
 }
 
 impl PartThread {
-    pub fn post(&mut self, input: Input) {
-        match connection_of(&input) {
-            Some(from @ (Peer::Server(_), _)) => self.servers.push(from, input),
-            Some(from @ (Peer::Client(_), _)) => self.clients.push(from, input),
-            None => self.own.push_back(input),
-        }
-    }
-
     /// Handles one input, or polls. Returns how long that takes, or `None` if there is nothing to do.
-    pub fn step(&mut self, now: Now, processors: Processors, machine: &mut dyn Machine) -> Option<Duration> {
-        if self.run.is_empty() && !self.must_poll {
-            self.take_run();
-        }
+    pub fn step(
+        &mut self,
+        now: Now,
+        processors: Processors,
+        machine: &mut dyn Machine,
+        admission: &mut Admission,
+    ) -> Option<Duration> {
+        self.must_poll = self.must_poll || self.mailbox.begin_run();
         self.is_busy = self.must_poll;
         if !self.is_busy {
             return None;
         }
-        let work = Work::of(|| match self.run.pop_front() {
+        let next = self.mailbox.next_of_run();
+        self.must_poll = next.is_some();
+        let (input, line) = next.unzip();
+        let sender = if let Some(Input::Message(from, _)) = input { Some(from) } else { None };
+        let work = Work::of(|| match input {
             Some(input) => machine.handle(now, input, &mut self.actions),
-            None => {
-                self.must_poll = false;
-                machine.poll(now, &mut self.actions);
-            }
+            None => machine.poll(now, &mut self.actions),
         });
         let time = processors.on_a_part(work, &self.actions);
+        if let Some((from, line)) = sender.zip(line.flatten()) {
+            self.mailbox.handled(line, time);
+            admission.charge(now.instant, (from, line.0), time);
+        }
         self.time_spent += time;
         Some(time)
-    }
-
-    fn take_run(&mut self) {
-        self.run.append(&mut self.own);
-        self.run.extend(std::iter::from_fn(|| self.servers.pop()).take(SERVER_RUN).map(|(_, input)| input));
-        self.run.extend(std::iter::from_fn(|| self.clients.pop()).take(CLIENT_RUN).map(|(_, input)| input));
-        self.must_poll = !self.run.is_empty();
-    }
-}
-
-/// `None` for an input that does not come over the network.
-pub fn connection_of(input: &Input) -> Option<Connection> {
-    match input {
-        Input::Message(from @ Peer::Server(_), message) => Some((*from, Some(message.lane()))),
-        Input::Message(from @ Peer::Client(_), _) => Some((*from, None)),
-        Input::Gone(link) => Some((Peer::Client(*link), None)),
-        _ => None,
     }
 }
