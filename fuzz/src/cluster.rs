@@ -88,7 +88,8 @@ impl Cluster {
         steps.push((5, file(1), Op::Delete { condition: Condition::Version(VersionNumber(1)) }));
         let files = (0..60).map(|n| (USER, file(n), save(Metadata::new())));
         ring.tip = ring.execute(&steps[2..].iter().cloned().chain(files).collect::<Vec<_>>()).1;
-        steps.push((3, file(0), Op::Rekey { epoch: Epoch(0), voting: OfferedKey::new(&key(6), key(3).public()) }));
+        let voting = OfferedKey::new(&key(6), key(3).public());
+        steps.push((3, file(0), Op::Rekey { epoch: Epoch(0), voting }));
 
         let list = |delimiter| Query::List {
             prefix: Key::new(id, ""),

@@ -120,7 +120,7 @@ mod tests {
             ("block", 223),
             ("promise", 29),
             ("quorum", 224),
-            ("succession", 229),
+            ("succession", 230),
             ("evidence", 266),
             ("joining", 92),
         ];
