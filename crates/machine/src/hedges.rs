@@ -1,7 +1,11 @@
-//! How many late questions may be put to a second server.
+//! When a late request may be sent to another server as well.
 //!
 //! A hedge gets a read past one slow server. When all are slow it only adds to their work, which makes more
-//! reads late. So hedges are paid for out of a share of the questions asked, and a general slowdown uses that up.
+//! reads late. So there are two ways to hedge, and no third:
+//!
+//! - At once, with a token. Sixteen answers earn one, so these hedges stop when the answers do.
+//! - Without a token, after a wait that doubles with each such hedge. As with TCP's retransmission timer, the
+//!   doubled wait carries over to later requests, until an answer shows that a shorter one will do.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -10,65 +14,120 @@ use keel_proof::ServerId;
 
 use crate::Instant;
 
-/// In questions asked.
+/// Of a token, in answers.
 pub(crate) const PRICE: u32 = 16;
 const RESERVE: u32 = 64 * PRICE;
 
-/// A server that is merely busy says something in this time, so it costs nothing to leave one that does not.
-const SILENCE: Duration = Duration::from_millis(150);
+/// A request's first wait is within these bounds, beyond what the network takes.
+const SHORTEST_WAIT: Duration = Duration::from_millis(250);
+const LONGEST_FIRST_WAIT: Duration = Duration::from_secs(2);
+const LONGEST_WAIT: Duration = Duration::from_secs(8);
 
-/// One that owes an answer and says nothing for this long is not waited for at all.
-const MUTENESS: Duration = Duration::from_millis(500);
+/// How many tokens one request may use.
+const TOKENS_EACH: u32 = 2;
 
-/// No question is held back for longer, or a server could keep it by answering others.
-const LONGEST_HOLD: Duration = Duration::from_secs(1);
-
+/// What all the requests of one client or server share.
 #[derive(Default)]
 pub struct Hedges {
-    spent: u32,
-    lines: BTreeMap<ServerId, Line>,
+    earned: u32,
+    first_wait: Duration,
+    /// When each server that owes an answer begins to count as silent.
+    silent_at: BTreeMap<ServerId, Instant>,
 }
 
-#[derive(Default)]
-struct Line {
-    heard: Instant,
-    /// The first question since then.
-    asked: Option<Instant>,
+/// The hedges of one request.
+#[derive(Clone, Copy)]
+pub struct HedgeTimer {
+    wait: Duration,
+    tokens: u32,
+    /// Whether the last of those tokens is set aside, and not yet used.
+    holds_token: bool,
+    waits: u32,
+    /// For the server that was asked last: from when a token may be used, and from when none is needed.
+    late_at: Instant,
+    overdue_at: Instant,
 }
 
 impl Hedges {
-    /// How soon to ask again for a hedge that was refused.
-    pub const RETRY: Duration = Duration::from_millis(50);
-
-    pub fn earn(&mut self) {
-        self.spent = self.spent.saturating_sub(1);
+    /// With a full reserve of tokens. A client starts with none, since there may be any number of clients.
+    pub fn for_server() -> Self {
+        Self { earned: RESERVE, ..Self::default() }
     }
 
-    pub fn heard(&mut self, now: Instant, server: ServerId) {
-        self.lines.insert(server, Line { heard: now, asked: None });
+    pub fn begin(&self) -> HedgeTimer {
+        let (wait, never) = (self.first_wait.max(SHORTEST_WAIT), Instant::default());
+        HedgeTimer { wait, tokens: 0, holds_token: false, waits: 0, late_at: never, overdue_at: never }
     }
 
-    /// Notes a question to this server. Returns whether its answer is worth waiting for.
-    pub fn asks(&mut self, now: Instant, server: ServerId) -> bool {
-        now.since(*self.lines.entry(server).or_default().asked.get_or_insert(now)) < MUTENESS
-    }
-
-    /// Whether a question that was `asked` of this server, and was `due` by now, may go to another. `patience`
-    /// stretches both free ways out, for one that has found other servers late too.
-    pub fn grant(
+    /// Notes that a server was asked, that its answer is `expected` by then, and that it is late after a further
+    /// `slack`. Returns when to [try a hedge](Self::hedge).
+    pub fn asked(
         &mut self,
-        now: Instant,
+        timer: &mut HedgeTimer,
         server: ServerId,
-        asked: Instant,
-        due: Instant,
-        patience: u32,
-    ) -> bool {
-        let quiet_since = self.lines.get(&server).map_or(asked, |line| asked.max(line.heard));
-        if now.since(quiet_since) >= SILENCE * patience || now.since(due) >= LONGEST_HOLD * patience {
-            return true;
+        expected: Instant,
+        slack: Duration,
+    ) -> Instant {
+        (timer.late_at, timer.overdue_at) = (expected + slack, expected + slack.max(timer.wait));
+        let silent_at = self.silent_at.entry(server).or_insert(timer.overdue_at);
+        *silent_at = timer.overdue_at.min(*silent_at);
+        if timer.holds_token || self.can_pay(timer) { timer.late_at } else { timer.overdue_at }
+    }
+
+    /// For a request to a server that is likely to be late, so that other requests cannot use the token up first.
+    /// False if there is none to be had.
+    pub fn set_token_aside(&mut self, timer: &mut HedgeTimer) -> bool {
+        if !timer.holds_token && self.can_pay(timer) {
+            (self.earned, timer.tokens, timer.holds_token) = (self.earned - PRICE, timer.tokens + 1, true);
         }
-        let affordable = self.spent + PRICE <= RESERVE;
-        self.spent += if affordable { PRICE } else { 0 };
-        affordable
+        timer.holds_token
+    }
+
+    /// Allows a hedge now, or says when one will be allowed.
+    pub fn hedge(&mut self, now: Instant, timer: &mut HedgeTimer) -> Result<(), Instant> {
+        if now >= timer.overdue_at {
+            (timer.wait, timer.waits) = ((2 * timer.wait).min(LONGEST_WAIT), timer.waits + 1);
+            // One slow server may be a liar. Two in a row are a sign that all are slow.
+            if timer.waits > 1 {
+                self.first_wait = self.first_wait.max(timer.wait).min(LONGEST_FIRST_WAIT);
+            }
+        } else if timer.is_late(now) && self.set_token_aside(timer) {
+            timer.holds_token = false;
+        } else {
+            return Err(timer.overdue_at);
+        }
+        Ok(())
+    }
+
+    /// A request got a good answer, which took this much longer than expected.
+    pub fn answered(&mut self, timer: &HedgeTimer, excess: Duration) {
+        let unused = if timer.holds_token { PRICE } else { 0 };
+        self.earned = (self.earned + unused + 1).min(RESERVE);
+        self.first_wait = self.first_wait.min(excess);
+    }
+
+    /// The server said something, in answer to any request.
+    pub fn heard(&mut self, server: ServerId) {
+        self.silent_at.remove(&server);
+    }
+
+    /// Whether an answer of this server is overdue, and it has said nothing since it was asked.
+    pub fn is_silent(&self, now: Instant, server: ServerId) -> bool {
+        self.silent_at.get(&server).is_some_and(|at| *at <= now)
+    }
+
+    pub fn has_token(&self) -> bool {
+        self.earned >= PRICE
+    }
+
+    fn can_pay(&self, timer: &HedgeTimer) -> bool {
+        self.has_token() && timer.tokens < TOKENS_EACH
+    }
+}
+
+impl HedgeTimer {
+    /// Whether the server that was asked last is late.
+    pub fn is_late(&self, now: Instant) -> bool {
+        now >= self.late_at
     }
 }

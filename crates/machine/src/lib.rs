@@ -31,7 +31,7 @@ use keel_wire::Message;
 pub use action::{Action, Pinned, Ticket, Write};
 pub use clock::{Instant, Now};
 pub use event::{Event, Notice, Snapshot};
-pub use hedges::Hedges;
+pub use hedges::{HedgeTimer, Hedges};
 pub use keel_wire::admin::Space;
 pub use lease::{Lease, Leases};
 pub use standing::Standing;

@@ -31,6 +31,11 @@ impl Standing {
         self.doubted_since.is_some()
     }
 
+    /// Whether it is doubted, or would be at its next miss.
+    pub fn is_poor(&self) -> bool {
+        self.is_doubted() || self.debt > FORGIVEN
+    }
+
     pub fn is_avoided(&self, now: Instant) -> bool {
         self.is_doubted() && now < self.avoided_until
     }
@@ -44,7 +49,14 @@ impl Standing {
     /// It would not answer, or another server that was asked later did better.
     pub fn missed(&mut self, now: Instant) {
         self.debt = (self.debt + PRICE).min(WORST);
-        if self.debt > FORGIVEN && !self.is_doubted() {
+        if self.debt > FORGIVEN {
+            self.doubt(now);
+        }
+    }
+
+    /// Passes the server over whatever its record, as when it has gone silent.
+    pub fn doubt(&mut self, now: Instant) {
+        if !self.is_doubted() {
             self.doubted_since = Some(now);
             self.avoid(now);
         }
@@ -52,11 +64,16 @@ impl Standing {
 
     /// It was the first to answer a question that was `asked` of it then.
     pub fn answered(&mut self, asked: Instant) {
-        self.doubted_since.take_if(|since| *since <= asked);
+        self.answered_late(asked);
         self.debt = self.debt.saturating_sub(1);
         if self.debt == 0 {
             self.avoidances = 0;
         }
+    }
+
+    /// As [`Self::answered`], but the answer was too slow to make up for a miss.
+    pub fn answered_late(&mut self, asked: Instant) {
+        self.doubted_since.take_if(|since| *since <= asked);
     }
 
     fn avoid(&mut self, now: Instant) {

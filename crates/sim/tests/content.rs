@@ -381,3 +381,41 @@ fn a_repetitive_file_under_many_names_delays_neither_the_fill_nor_the_census() {
     sim.drop_chunks(left_out);
     assert!(sim.run_until(secs(35), |sim| sim.holds_all(left_out)), "the census is held up");
 }
+
+#[test]
+fn a_download_pays_for_silent_caches_and_members_once_and_not_for_each_chunk() {
+    let mut shape = Shape::tidewater("boston");
+    shape.secondaries = (0..shape.all_sites() as u16).flat_map(|site| [SiteId(site); 4]).collect();
+    let (mut sim, bytes) = (cluster(shape), noise(0, 20_000_000));
+    save(&mut sim, &bytes);
+    let download = |sim: &mut Sim| {
+        let began = sim.now();
+        let read = sim.call(USER, Ask::read(sim.file("large"), Recency::NEVER_BACKWARD));
+        assert!(matches!(read.told(), Some(Told::Found(_, read)) if *read == bytes), "{:?}", read.ended);
+        sim.now() - began
+    };
+
+    let mut members = sim.committee(RingId(1)).members.clone();
+    members.sort_by_key(|member| sim.directory.delay(SiteId(1), member.site));
+    let secondaries = sim.shape.servers().into_iter().filter(|it| !sim.shape.primaries().contains(it));
+    sim.attack(&Vec::from_iter(secondaries.chain([members[0].server, members[1].server])), Attack::Silent);
+    // The simulator's user fetches one chunk at a time.
+    let round_trips =
+        2 * sim.directory.delay(SiteId(1), members[2].site) * split(bytes.clone()).1.len() as u32;
+    let (first, second) = (download(&mut sim), download(&mut sim));
+    assert!(first < round_trips + secs(6) && second < round_trips + secs(1), "{first:?}, then {second:?}");
+}
+
+/// Such an entry member used to cost the 5 s that a chunk may take to move.
+#[test]
+fn an_upload_soon_leaves_an_entry_member_that_only_says_it_has_the_chunks() {
+    let time_with = |liars: &[ServerId]| {
+        let mut sim = cluster(Shape { secondaries: Vec::new(), ..Shape::tolerating(2) });
+        sim.attack(liars, Attack::Lie);
+        save(&mut sim, &noise(0, 5_000_000))
+    };
+    let healthy = time_with(&[]);
+    for liars in [&[HOME][..], &[HOME, ServerId(0)], &[HOME, ServerId(2)]] {
+        assert!(time_with(liars) < healthy + secs(4), "{liars:?}");
+    }
+}

@@ -5,7 +5,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use keel_machine::{Hedges, Instant, Standing};
+use keel_machine::{HedgeTimer, Hedges, Instant, Standing};
 use keel_proof::content::ChunkId;
 use keel_proof::{Blob, Hash, Invalid, ServerId};
 use keel_wire::tree::{Purpose, ToHolder};
@@ -40,13 +40,13 @@ struct Pull<W> {
     waiters: Vec<W>,
     /// In the order in which they were asked.
     asks: Vec<Ask>,
+    timer: HedgeTimer,
     wake: Instant,
 }
 
 struct Ask {
     source: ServerId,
     at: Instant,
-    due: Instant,
     answered: bool,
 }
 
@@ -60,8 +60,8 @@ pub struct Failure<W> {
 
 impl<W> Pulls<W> {
     pub fn new(purpose: Purpose) -> Self {
-        let (pulls, timers, hedges, standings) = Default::default();
-        Self { purpose, pulls, timers, hedges, standings, waiting: 0 }
+        let (pulls, timers, standings) = Default::default();
+        Self { purpose, pulls, timers, hedges: Hedges::for_server(), standings, waiting: 0 }
     }
 
     pub fn waiting(&self) -> usize {
@@ -80,8 +80,7 @@ impl<W> Pulls<W> {
     pub fn want(&mut self, now: Instant, chunk: ChunkId, waiter: W) {
         let pull = self.pulls.entry(chunk).or_insert_with(|| {
             self.timers.insert((now, chunk));
-            self.hedges.earn();
-            Pull { waiters: Vec::new(), asks: Vec::new(), wake: now }
+            Pull { waiters: Vec::new(), asks: Vec::new(), timer: self.hedges.begin(), wake: now }
         });
         pull.waiters.push(waiter);
         self.waiting += 1;
@@ -96,8 +95,8 @@ impl<W> Pulls<W> {
         bytes: Option<Blob>,
     ) -> Option<(Blob, Vec<W>)> {
         let now = turn.now.instant;
-        self.hedges.heard(now, from);
-        let asks = &mut self.pulls.get_mut(&chunk)?.asks;
+        self.hedges.heard(from);
+        let Pull { asks, timer, .. } = self.pulls.get_mut(&chunk)?;
         let nth = asks.iter().position(|ask| ask.source == from && !ask.answered)?;
         asks[nth].answered = true;
         match bytes {
@@ -106,6 +105,7 @@ impl<W> Pulls<W> {
                     self.standings.entry(overtaken.source).or_default().missed(now);
                 }
                 self.standings.entry(from).or_default().answered(asks[nth].at);
+                self.hedges.answered(timer, now.since(asks[nth].at + turn.place.round_trip(from)));
                 return Some((bytes, self.end(chunk).waiters));
             }
             Some(_) => turn.blame(from, Invalid::Content),
@@ -138,8 +138,8 @@ impl<W> Pulls<W> {
         }
         let (sources, mut fetches) = (sources(), BTreeMap::<_, Vec<_>>::new());
         while let Some(&(_, chunk)) = self.timers.first().filter(|(due, _)| turn.passed(*due)) {
-            if !self.may_move_on(turn.now.instant, chunk, sources.len()) {
-                self.wake_at(turn.after(Hedges::RETRY), chunk);
+            if let Err(allowed_at) = self.hedge(turn.now.instant, chunk, sources.len()) {
+                self.wake_at(allowed_at, chunk);
             } else if let Some(source) = self.ask_next(turn, chunk, &sources) {
                 fetches.entry(source).or_default().push(chunk);
             } else {
@@ -156,10 +156,11 @@ impl<W> Pulls<W> {
         failures
     }
 
-    fn may_move_on(&mut self, now: Instant, chunk: ChunkId, sources: usize) -> bool {
-        let asks = &self.pulls[&chunk].asks;
-        let awaited = asks.last().filter(|ask| !ask.answered && asks.len() < sources);
-        awaited.is_none_or(|ask| self.hedges.grant(now, ask.source, ask.at, ask.due, 1))
+    /// Allows asking the next source, or says when that will be allowed. It is a hedge only if an answer is awaited.
+    fn hedge(&mut self, now: Instant, chunk: ChunkId, sources: usize) -> Result<(), Instant> {
+        let Pull { asks, timer, .. } = self.pulls.get_mut(&chunk).expect("only a pull that runs has a timer");
+        let is_awaited = asks.last().is_some_and(|ask| !ask.answered && asks.len() < sources);
+        if is_awaited { self.hedges.hedge(now, timer) } else { Ok(()) }
     }
 
     fn ask_next(&mut self, turn: &Turn, chunk: ChunkId, sources: &[ServerId]) -> Option<ServerId> {
@@ -170,19 +171,24 @@ impl<W> Pulls<W> {
             }
             Purpose::Copy => (COPY_STRIPES, COPY_PATIENCE),
         };
-        let (now, asks) = (turn.now.instant, &mut self.pulls.get_mut(&chunk)?.asks);
+        let (now, Pull { asks, timer, .. }) = (turn.now.instant, self.pulls.get_mut(&chunk)?);
+        for source in sources.iter().filter(|source| self.hedges.is_silent(now, **source)) {
+            self.standings.entry(*source).or_default().doubt(now);
+        }
         let stripe = usize::from(chunk.hash.0[0]) % stripes;
         let unasked =
             sources.iter().enumerate().filter(|(_, source)| asks.iter().all(|ask| ask.source != **source));
         let (_, &source) = unasked.min_by_key(|&(at, source)| {
-            let avoided = self.standings.get(source).is_some_and(|standing| standing.is_avoided(now));
+            // A doubted source is probed only if the pull can leave it again soon.
+            let avoided = (self.standings.get(source))
+                .is_some_and(|it| it.is_avoided(now) || it.is_doubted() && !self.hedges.has_token());
             (turn.is_liar(*source), avoided, at != stripe)
         })?;
         self.standings.entry(source).or_default().asked(now);
         let patience = if asks.len() + 1 < sources.len() { patience } else { LAST_PATIENCE };
-        let due = now + turn.place.round_trip(source) + patience;
-        asks.push(Ask { source, at: now, due, answered: false });
-        self.wake_at(due, chunk);
+        let wake = self.hedges.asked(timer, source, now + turn.place.round_trip(source), patience);
+        asks.push(Ask { source, at: now, answered: false });
+        self.wake_at(wake, chunk);
         Some(source)
     }
 }

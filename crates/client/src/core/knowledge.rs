@@ -35,9 +35,8 @@ pub struct Knowledge {
     in_use: BTreeSet<RingId>,
     /// By ring, and by whether the reads are fresh: a server may be good for one kind and not the other.
     routes: BTreeMap<(RingId, bool), Route>,
-    servers: Servers,
+    pub(super) servers: Servers,
     pub(crate) suspicion: Suspicion,
-    pub(super) hedges: Hedges,
     pub(super) overtaken: Overtaken,
     /// The members that lately held an upload up. They get chunks, and are given none to pass on.
     pub(crate) poor_relays: BanList,
@@ -64,6 +63,7 @@ pub(crate) struct Ring {
 
 #[derive(Default)]
 pub(crate) struct Servers {
+    pub hedges: Hedges,
     down: BTreeSet<ServerId>,
     /// How many lies each server was caught in.
     lies: BTreeMap<ServerId, u64>,
@@ -84,7 +84,6 @@ impl Knowledge {
             routes: BTreeMap::new(),
             servers: Servers::default(),
             suspicion: Suspicion::new(),
-            hedges: Hedges::default(),
             overtaken: Overtaken::default(),
             poor_relays: BanList::default(),
             detours: BTreeMap::new(),

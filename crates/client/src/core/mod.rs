@@ -275,7 +275,7 @@ impl Core {
     }
 
     pub fn receive(&mut self, now: Now, from: ServerId, tag: Tag, reply: Reply, out: &mut Vec<Output>) {
-        self.knowledge.hedges.heard(now.instant, from);
+        self.knowledge.servers.hedges.heard(from);
         if tag == INTRODUCTION {
             return self.introductions.hear(now.instant, from, &reply);
         }
@@ -288,12 +288,15 @@ impl Core {
 
     /// Tells that the link to a server broke or came back. Links count as up until told otherwise.
     pub fn link(&mut self, now: Now, server: ServerId, up: bool, out: &mut Vec<Output>) {
-        if up {
-            self.knowledge.hedges.heard(now.instant, server);
-        } else {
+        if !up {
             self.introductions.forget(server);
         }
-        if self.knowledge.set_link(server, up) && !up {
+        if !self.knowledge.set_link(server, up) {
+            return;
+        }
+        if up {
+            self.knowledge.servers.hedges.heard(server);
+        } else {
             for tag in self.pending.keys().copied().collect::<Vec<_>>() {
                 self.run(now, tag, out, |errand, turn| errand.lost(turn, server));
             }

@@ -8,6 +8,9 @@
 //!
 //! Where the site has no member, a late read goes straight to the nearest. Another secondary would take a round
 //! trip to that member too, and if it were slow as well, nobody would show either of them up.
+//!
+//! A read that two servers have kept waiting goes to members only, since one of any f+1 of them answers and any
+//! number of secondaries may be silent. So does a large chunk that the reader's own site cannot supply.
 
 use std::time::Duration;
 
@@ -48,10 +51,19 @@ enum Duty {
     Spare,
 }
 
+/// What the choice of a server depends on, of one read.
+#[derive(Clone, Copy)]
+pub(crate) struct Urgency {
+    /// How many servers have kept the read waiting.
+    pub late: usize,
+    /// Whether it is of a large chunk, which takes seconds to show that a server is of no use.
+    pub is_bulk: bool,
+}
+
 /// The next server to ask, and what its answer may take.
 pub(crate) struct Choice {
     pub server: ServerId,
-    pub is_our_secondary: bool,
+    pub has_poor_record: bool,
     pub network: Duration,
     pub slack: Duration,
 }
@@ -108,42 +120,65 @@ impl Route {
         self.stops.iter().map(|stop| stop.server)
     }
 
-    /// The best server that is reachable and not yet `asked`. `late` if another has kept the reader waiting.
+    /// The best server that is reachable and not yet `asked`.
     pub fn choose(
         &mut self,
         now: Instant,
         servers: &Servers,
-        late: bool,
+        urgency: Urgency,
         asked: impl Fn(ServerId) -> bool,
     ) -> Option<Choice> {
+        for stop in self.stops.iter_mut().filter(|stop| !asked(stop.server)) {
+            if servers.hedges.is_silent(now, stop.server) && !servers.is_down(stop.server) {
+                stop.standing.doubt(now);
+            }
+        }
         let deserted = self.is_deserted(now, servers);
         let open = (self.stops.iter().enumerate())
             .filter(|(_, stop)| !asked(stop.server) && !servers.is_down(stop.server))
             .map(|(index, stop)| {
-                (servers.is_shunned(now, stop.server), stop.standing.is_avoided(now), index)
+                let is_unfit = stop.standing.is_avoided(now) || stop.is_suspect(now, servers, urgency);
+                ((servers.is_shunned(now, stop.server), is_unfit, !self.suits(index, urgency)), index)
             });
-        let mut fit =
-            open.clone().filter(|(shunned, avoided, _)| !shunned && !avoided).map(|(.., index)| index);
+        let (rank, best) = open.clone().min()?;
         let is = |duty, index: usize| index < self.local && self.stops[index].duty == duty;
-        let index = match fit.next() {
-            Some(best) if deserted && is(Duty::Member, best) => {
-                fit.next().filter(|next| is(Duty::Spare, *next)).unwrap_or(best)
-            }
-            Some(best) if late && !self.stops[best].fetch.is_zero() => {
-                fit.find(|next| self.stops[*next].duty == Duty::Member).unwrap_or(best)
-            }
-            Some(best) => best,
-            None => open.min()?.2,
-        };
-        let stop = &mut self.stops[index];
+        let spare = open.filter(|_| deserted && is(Duty::Member, best));
+        let index = spare.filter(|(its_rank, index)| *its_rank <= rank && is(Duty::Spare, *index)).min();
+        let stop = &mut self.stops[index.map_or(best, |(_, index)| index)];
         stop.standing.asked(now);
-        let is_our_secondary = index < self.local && stop.duty != Duty::Member;
         Some(Choice {
             server: stop.server,
-            is_our_secondary,
+            has_poor_record: stop.standing.is_poor(),
             network: stop.least + stop.fetch,
             slack: self.slack.allowed(),
         })
+    }
+
+    fn suits(&self, index: usize, Urgency { late, is_bulk }: Urgency) -> bool {
+        let (stop, is_local) = (&self.stops[index], index < self.local);
+        stop.duty == Duty::Member
+            || match late {
+                0 => is_local || !is_bulk || self.local == 0,
+                1 => is_local && stop.fetch.is_zero(),
+                _ => false,
+            }
+    }
+
+    /// A suspect that comes before the `chosen` server, and is due another chance. It is asked, but not waited for.
+    pub fn probe(
+        &mut self,
+        now: Instant,
+        servers: &Servers,
+        urgency: Urgency,
+        chosen: ServerId,
+    ) -> Option<ServerId> {
+        let stop = self.stops.iter_mut().take_while(|stop| stop.server != chosen).find(|stop| {
+            let is_usable = !servers.is_down(stop.server) && !servers.is_shunned(now, stop.server);
+            let is_due = stop.standing.is_doubted() && !stop.standing.is_avoided(now);
+            is_usable && is_due && stop.is_suspect(now, servers, urgency)
+        })?;
+        stop.standing.asked(now);
+        Some(stop.server)
     }
 
     fn is_deserted(&mut self, now: Instant, servers: &Servers) -> bool {
@@ -170,18 +205,34 @@ impl Route {
         }
     }
 
-    /// The server gave a good answer, which `took` this long. Returns whether that was in time.
-    pub fn answered(&mut self, server: ServerId, asked: Instant, took: Duration) -> bool {
-        let Some(stop) = self.stop(server) else { return false };
-        stop.standing.answered(asked);
+    /// The server gave a good answer, which `took` this long. Returns how much of that the network does not
+    /// explain, and whether it was in time.
+    pub fn answered(&mut self, server: ServerId, asked: Instant, took: Duration) -> Option<(Duration, bool)> {
+        let allowed = self.slack.allowed();
+        let stop = self.stop(server)?;
         let excess = took.saturating_sub(stop.least + stop.fetch);
-        let in_time = excess <= self.slack.allowed();
+        // A late answer pays off no debt, or a reader with few tokens would never leave a server that is always late.
+        if excess <= allowed {
+            stop.standing.answered(asked);
+        } else {
+            stop.standing.answered_late(asked);
+        }
         self.slack.observe(excess);
-        in_time
+        Some((excess, excess <= allowed))
     }
 
     fn stop(&mut self, server: ServerId) -> Option<&mut Stop> {
         self.stops.iter_mut().find(|stop| stop.server == server)
+    }
+}
+
+impl Stop {
+    /// Whether its answer is not worth waiting for. A server with a poor record is waited for only if the read
+    /// has a token with which to leave it again.
+    fn is_suspect(&self, now: Instant, servers: &Servers, urgency: Urgency) -> bool {
+        servers.hedges.is_silent(now, self.server)
+            || urgency.is_bulk && self.standing.is_doubted()
+            || self.standing.is_poor() && !servers.hedges.has_token()
     }
 }
 

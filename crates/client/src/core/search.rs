@@ -1,12 +1,21 @@
 //! An errand that puts one [`Question`] to the servers of a [`Route`](super::route::Route): one at a time, in rounds.
 //!
-//! A server that is late stays asked, so the first good answer wins, whoever sends it. Each one
-//! that is late doubles the slack for the next, and [`Hedges`] bounds how many reads go on. A secondary of the
-//! reader's site that has gone mute is asked, but not waited for.
+//! A server that is late stays asked, so the first good answer wins, whoever sends it. What one read can cost is
+//! bounded, whatever is late and however many clients there are. In its 10 s it sends at most 20 requests, and at
+//! most 9 unless servers refuse it:
+//!
+//! | requests | when |
+//! |---|---|
+//! | 1 | at once |
+//! | 1 | at once, as a probe of a silent server that is not waited for |
+//! | 2 | past a late server, with tokens that answers have earned ([`Hedges`](keel_machine::Hedges)) |
+//! | 5 | past a late server, after waits that double from 250 ms |
+//! | 4 | at once, past a refusal, a lie or a broken link |
+//! | the rest | past further refusals, after pauses that double from 100 ms |
 
 use std::time::Duration;
 
-use keel_machine::{Hedges, Instant};
+use keel_machine::{HedgeTimer, Instant};
 use keel_proof::{RingId, ServerId};
 use keel_wire::Message;
 use keel_wire::reply::{Declined, Reply};
@@ -14,11 +23,19 @@ use keel_wire::reply::{Declined, Reply};
 use super::Done;
 use super::errand::{Errand, Step, Troubles, Turn};
 use super::overtaken::Debt;
+use super::route::Urgency;
 use crate::{Account, Error, Trouble};
 
+/// Between two rounds of the servers.
 const FIRST_PAUSE: Duration = Duration::from_millis(50);
 const LONGEST_PAUSE: Duration = Duration::from_secs(1);
+/// Of the slack, which doubles with each late server.
 const MOST_DOUBLINGS: usize = 3;
+
+/// Enough to get past every server that a route has at the reader's own site.
+const PROMPT_RETRIES: u32 = 4;
+const FIRST_RETRY_PAUSE: Duration = Duration::from_millis(100);
+const LONGEST_RETRY_PAUSE: Duration = Duration::from_secs(4);
 
 /// What any one server can answer, since the answer proves itself.
 pub(crate) trait Question: Send {
@@ -45,8 +62,9 @@ pub(crate) struct Search<Q> {
     asked: Vec<(ServerId, Instant)>,
     /// The server asked last, until it is late or fails.
     awaited: Option<ServerId>,
-    /// When its answer becomes late.
-    due: Instant,
+    /// `None` until the first server is asked.
+    timer: Option<HedgeTimer>,
+    refusals: u32,
     wake: Instant,
     /// What each server may take beyond what a small read does.
     allowance: Duration,
@@ -55,16 +73,14 @@ pub(crate) struct Search<Q> {
 
 impl<Q: Question> Errand for Search<Q> {
     fn advance(&mut self, turn: &mut Turn) -> Step {
-        let (now, hedges) = (turn.now.instant, &mut turn.knowledge.hedges);
-        match self.asked.last().filter(|_| self.awaited.is_some()) {
-            Some(&(server, asked)) if !hedges.grant(now, server, asked, self.due, self.patience()) => {
-                self.wake = now + Hedges::RETRY;
+        if let (Some(server), Some(timer)) = (self.awaited, &mut self.timer) {
+            if let Err(allowed_at) = turn.knowledge.servers.hedges.hedge(turn.now.instant, timer) {
+                self.wake = allowed_at;
                 return None;
             }
-            None if self.round == 0 => hedges.earn(),
-            _ => {}
+            self.late.push(server);
         }
-        self.move_on(turn);
+        self.ask_next(turn);
         None
     }
 
@@ -83,14 +99,14 @@ impl<Q: Question> Errand for Search<Q> {
             if idle && turn.knowledge.route(self.ring, self.fresh).0.is_local(from) {
                 self.awaited = None;
             }
-            self.move_on(turn);
+            self.retry(turn);
         }
         None
     }
 
     fn lost(&mut self, turn: &mut Turn, server: ServerId) -> Step {
         if self.awaited == Some(server) {
-            self.move_on(turn);
+            self.retry(turn);
         }
         None
     }
@@ -107,54 +123,82 @@ impl<Q: Question> Errand for Search<Q> {
 
 impl<Q: Question> Search<Q> {
     pub fn new(question: Q, ring: RingId, fresh: bool) -> Self {
-        let (round, late, asked, awaited, due, wake, allowance, troubles) = Default::default();
-        Self { question, ring, fresh, round, late, asked, awaited, due, wake, allowance, troubles }
+        let (round, late, asked, awaited, timer, refusals, wake, allowance, troubles) = Default::default();
+        Self {
+            question,
+            ring,
+            fresh,
+            round,
+            late,
+            asked,
+            awaited,
+            timer,
+            refusals,
+            wake,
+            allowance,
+            troubles,
+        }
     }
 
     pub fn allowing(self, allowance: Duration) -> Self {
         Self { allowance, ..self }
     }
 
-    /// Gives up waiting for the last server alone.
-    fn move_on(&mut self, turn: &mut Turn) {
+    /// The server that was asked last has refused, lied or been cut off.
+    fn retry(&mut self, turn: &mut Turn) {
+        let now = turn.now.instant;
+        match self.awaited.take() {
+            Some(server) if self.timer.is_some_and(|timer| timer.is_late(now)) => self.late.push(server),
+            Some(server) => turn.knowledge.route(self.ring, self.fresh).0.missed(now, server),
+            None => {}
+        }
+        match self.refusals.checked_sub(PROMPT_RETRIES) {
+            Some(pauses) => self.wake = turn.back_off(FIRST_RETRY_PAUSE, pauses, LONGEST_RETRY_PAUSE),
+            None => self.ask_next(turn),
+        }
+        self.refusals += 1;
+    }
+
+    fn ask_next(&mut self, turn: &mut Turn) {
         let now = turn.now.instant;
         while let Some(debt) = turn.knowledge.overtaken.next_missed(now) {
             turn.knowledge.route(debt.ring, debt.fresh).0.missed(now, debt.server);
         }
         let (route, servers) = turn.knowledge.route(self.ring, self.fresh);
-        match self.awaited.take() {
-            Some(server) if now >= self.due => self.late.push(server),
-            Some(server) => route.missed(now, server),
-            None => {}
-        }
-        let asked = |server| self.asked_at(server).is_some();
-        let Some(choice) = route.choose(now, servers, !self.late.is_empty(), asked) else {
+        let urgency = Urgency { late: self.late.len(), is_bulk: !self.allowance.is_zero() };
+        let Some(choice) = route.choose(now, servers, urgency, |server| self.asked_at(server).is_some())
+        else {
             self.asked.clear();
-            self.wake = turn.back_off(FIRST_PAUSE, self.round, LONGEST_PAUSE);
+            (self.awaited, self.wake) = (None, turn.back_off(FIRST_PAUSE, self.round, LONGEST_PAUSE));
             self.round += 1;
             return;
         };
-        self.asked.push((choice.server, now));
-        self.awaited = Some(choice.server);
-        self.due = now + choice.network + choice.slack * self.patience() + self.allowance;
-        self.wake = self.due;
-        turn.send(choice.server, self.question.message(turn));
-        // Asking it lets it come back. A large chunk is not worth moving twice for that.
-        if choice.is_our_secondary
-            && self.allowance.is_zero()
-            && !turn.knowledge.hedges.asks(now, choice.server)
-        {
-            self.move_on(turn);
+        let probe = self.timer.is_none().then(|| route.probe(now, servers, urgency, choice.server)).flatten();
+        for server in probe.into_iter().chain([choice.server]) {
+            self.asked.push((server, now));
+            turn.send(server, self.question.message(turn));
         }
+        let (expected, slack) = (now + choice.network + self.allowance, choice.slack * self.patience());
+        let hedges = &mut turn.knowledge.servers.hedges;
+        let timer = self.timer.get_or_insert_with(|| hedges.begin());
+        if choice.has_poor_record {
+            hedges.set_token_aside(timer);
+        }
+        (self.awaited, self.wake) =
+            (Some(choice.server), hedges.asked(timer, choice.server, expected, slack));
     }
 
     fn found(&self, turn: &mut Turn, server: ServerId) {
-        let Some(asked) = self.asked_at(server) else { return };
+        let (Some(asked), Some(timer)) = (self.asked_at(server), &self.timer) else { return };
         let (now, (route, _)) = (turn.now.instant, turn.knowledge.route(self.ring, self.fresh));
-        if !route.answered(server, asked, now.since(asked + self.allowance)) {
+        let Some((excess, in_time)) = route.answered(server, asked, now.since(asked + self.allowance)) else {
+            return;
+        };
+        let (ring, fresh, by_member) = (self.ring, self.fresh, route.is_local_member(server));
+        turn.knowledge.servers.hedges.answered(timer, excess);
+        if !in_time {
             return;
         }
-        let (ring, fresh, by_member) = (self.ring, self.fresh, route.is_local_member(server));
         for &late in self.late.iter().filter(|late| **late != server) {
             if by_member {
                 turn.knowledge.overtaken.note(now, Debt { tag: turn.tag, server: late, ring, fresh });

@@ -212,7 +212,7 @@ fn a_late_server_keeps_its_place_while_the_others_are_late_too() {
     let (ring, _, two, mut stage) = two_versions();
     let first = stage.read(&ring, PLAIN).0;
     for _ in 0..7 {
-        assert_eq!(stage.read(&ring, PLAIN).0, first);
+        assert_eq!(stage.read(&ring, Recency::NEVER_BACKWARD).0, first);
         stage.wait();
         let (next, read) = stage.asked();
         stage.pass(Duration::from_millis(500));
@@ -222,9 +222,11 @@ fn a_late_server_keeps_its_place_while_the_others_are_late_too() {
     }
 }
 
-/// Sends 1,000 reads to one server, and counts those sent again as time passes with none answered.
-fn hedges_within(millis: u64, talking: bool) -> usize {
-    let (ring, _, _, mut stage) = two_versions();
+/// After so many reads were answered, sends 1,000 to one server. Counts those sent again as time passes with
+/// none answered.
+fn hedges_within(millis: u64, answered: usize, talking: bool) -> usize {
+    let (ring, _, two, mut stage) = two_versions();
+    (0..answered).for_each(|_| _ = stage.read_from(&two, &ring, b"two"));
     let read = Operation::Read { query: Query::Latest(ring.key("a")), span: None, recency: PLAIN };
     (0..1000).for_each(|_| stage.start_another(read.clone()));
     let first = stage.sent()[0].0;
@@ -241,14 +243,65 @@ fn hedges_within(millis: u64, talking: bool) -> usize {
 }
 
 #[test]
-fn a_busy_server_costs_few_hedges_but_cannot_keep_a_read_for_long() {
-    assert!((1..100).contains(&hedges_within(1000, true)));
-    assert_eq!(hedges_within(1200, true), 1000);
+fn only_answers_earn_early_hedges_whether_the_server_is_busy_or_silent() {
+    for talking in [true, false] {
+        assert_eq!([0, 15, 48].map(|answered| hedges_within(240, answered, talking)), [0, 0, 3]);
+    }
 }
 
 #[test]
-fn a_silent_server_is_left_by_every_read_whatever_the_budget() {
-    assert_eq!(hedges_within(200, false), 1000);
+fn no_server_can_keep_a_read_for_long_whatever_the_budget() {
+    for talking in [true, false] {
+        assert_eq!(hedges_within(300, 0, talking), 1000);
+    }
+}
+
+/// Counts the requests of one read that nobody answers. Its nth request is refused at once if `refuses(n)`.
+fn requests_of_a_failed_read(stage: &mut Stage, ring: &Ring, refuses: impl Fn(usize) -> bool) -> usize {
+    let mut requests = 0;
+    stage.start(latest(ring, PLAIN));
+    while stage.result().is_none() {
+        let reads =
+            stage.sent().into_iter().filter(|(_, sent)| matches!(sent, Message::Tree(ToTree::Read(_))));
+        let asked = Vec::from_iter(reads.map(|(server, _)| server));
+        if asked.is_empty() {
+            stage.wait();
+        }
+        for server in asked {
+            if refuses(requests) {
+                stage.reply(server, Reply::Declined(Declined::Busy));
+            }
+            requests += 1;
+        }
+    }
+    requests
+}
+
+#[test]
+fn a_read_sends_a_bounded_number_of_requests_whatever_is_late_or_refused() {
+    for (one_in, most) in [(usize::MAX, 9), (1, 20), (2, 20), (3, 20)] {
+        let (ring, _, two, mut stage) = two_versions();
+        (0..300).for_each(|_| _ = stage.read_from(&two, &ring, b"two"));
+        for _ in 0..4 {
+            let requests = requests_of_a_failed_read(&mut stage, &ring, |nth| (nth + 1) % one_in == 0);
+            assert!(requests <= most, "{requests} requests when one in {one_in} is refused");
+        }
+    }
+}
+
+#[test]
+fn once_all_servers_are_slow_later_reads_wait_longer_until_one_is_answered_promptly() {
+    let (ring, _, two, mut stage) = two_versions();
+    assert_eq!(requests_of_a_failed_read(&mut stage, &ring, |_| false), 6);
+    assert!(requests_of_a_failed_read(&mut stage, &ring, |_| false) <= 4);
+
+    for wait_ms in [2000, 250] {
+        stage.start(latest(&ring, Recency::NEVER_BACKWARD));
+        let Some((server, Message::Tree(ToTree::Read(read)))) = stage.sent().pop() else { panic!("no read") };
+        let wait = stage.core.deadline().unwrap().since(stage.now.instant);
+        assert!((wait_ms..wait_ms + 200).contains(&wait.as_millis()), "{wait:?}");
+        stage.reply(server, honest(&two, &read, b"two"));
+    }
 }
 
 #[test]

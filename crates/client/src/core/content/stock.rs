@@ -33,7 +33,7 @@ pub(crate) struct Stock {
     began: Instant,
     /// With when each said so.
     holders: BTreeMap<ServerId, Instant>,
-    /// Those that could not take it when it began to spread, and will not fetch it unless asked again.
+    /// Those that were behind when it began to spread, or could get it from nobody, and will not fetch it unless asked again.
     behind: BTreeSet<ServerId>,
     /// Whether this round will have waited in vain for the bytes to move, and how many have.
     waiting: bool,
@@ -135,7 +135,9 @@ impl Errand for Stock {
         self.canvass.next_round(turn, |server| self.holders.contains_key(&server));
         self.stage = Stage::Offered;
         self.offer(turn, self.canvass.way.entry);
-        if self.canvass.rounds > 1 {
+        // One of f+1 holders is honest. With fewer, the rest would search in vain, and be waiting for a silent
+        // member when the chunk does arrive.
+        if self.holders.len() > self.canvass.committee.faults() {
             self.offer_to_the_rest(turn);
         }
         self.canvass.wake = turn.now.instant + OFFER_TIME;
@@ -146,7 +148,7 @@ impl Errand for Stock {
         match reply {
             Reply::Stock { held, .. } => return self.on_stock(turn, from, held.contains(&self.chunk.hash)),
             Reply::Declined(why) => {
-                self.behind.extend(matches!(why, Declined::Behind(_)).then_some(from));
+                self.behind.extend(matches!(why, Declined::Behind(_) | Declined::NoContent).then_some(from));
                 self.canvass.declined(turn, from, why);
             }
             _ => {}
