@@ -15,6 +15,7 @@ use std::time::Duration;
 
 use keel_machine::{Link, Peer};
 use keel_proof::{Pass, ServerId};
+use keel_wire::Message;
 
 use super::traffic::Envelope;
 use super::{Detail, Happening, Node, Sim};
@@ -140,6 +141,11 @@ impl Sim {
         let in_its_role = candidates.clone().find(|sender| role(sender.peer) == role(genuine.from));
         let sender = in_its_role.filter(|_| !is_from_scratch && dice.percent(80)).or(candidates.next());
         let Sender { guise, peer: from, pass } = *sender.expect("the forger has a guise");
+        if is_from_scratch {
+            // Forgeries grow rare as a run goes on, so chance alone may never reach the last kind.
+            let is_new = |blank: &&Message| !sent.contains(&(guise, Subject::of(&mut (*blank).clone()).kind));
+            message = BLANKS.iter().find(is_new).cloned().unwrap_or(message);
+        }
         archive.splice(&mut message, self.node(to), percent, dice);
         if let Some(pass) = pass.filter(|_| dice.percent(80)) {
             message.visit_parts(&mut OwnPass(pass));
