@@ -29,6 +29,9 @@ use crate::yard::Yard;
 
 const STEPS: usize = 256;
 
+/// How many passes may be under way, so that a long one holds up no other ring. Each takes up to 16 MiB.
+const PASSES: usize = 4;
+
 /// A pass earns this many more steps for each update that its ring certifies meanwhile. It takes three steps for each
 /// version, so however busy the ring, the pass ends before a fifth of the versions have been replaced.
 const STEPS_PER_UPDATE: usize = 16;
@@ -47,13 +50,12 @@ pub struct Census {
     /// For each ring: the bytes that it had released when its last census began, and those that it counted.
     last: BTreeMap<RingId, (u64, u64)>,
     due: BTreeMap<RingId, Instant>,
-    /// One ring at a time.
-    pass: Option<Pass>,
+    /// No two are of rings that split from the same founded ring, and so share chunks.
+    passes: VecDeque<Pass>,
     /// What passes found. It is told once what they fetched is synced.
     unsynced: BTreeMap<RingId, (Ticket, Stocktaking)>,
     /// The rings of which that was told, and not taken back.
     counted: BTreeSet<RingId>,
-    next_tick: Instant,
     salt: Hash,
     periods: Periods,
 }
@@ -67,6 +69,7 @@ struct Pass {
     /// Whether some chunks may not have been met, although the ring lacks none.
     in_doubt: bool,
     released: u64,
+    next_tick: Instant,
     /// The steps that need not wait for a tick.
     earned: usize,
     /// In the first of the walks. `None` once all its versions have been met.
@@ -90,14 +93,14 @@ struct Needed {
 
 impl Census {
     pub fn new(salt: Hash, periods: Periods) -> Self {
-        let (last, due, unsynced, counted, next_tick) = Default::default();
-        Self { last, due, pass: None, unsynced, counted, next_tick, salt, periods }
+        let (last, due, unsynced, counted) = Default::default();
+        Self { last, due, passes: VecDeque::new(), unsynced, counted, salt, periods }
     }
 
     /// For blocks that have become final. Their versions may lie behind a pass that is under way.
     pub fn take_in(&mut self, snapshot: &Snapshot, blocks: &[Arc<Block>]) {
         let ring = snapshot.ring();
-        let Some(pass) = self.pass.as_mut().filter(|pass| pass.ring.founded() == ring.founded()) else {
+        let Some(pass) = self.passes.iter_mut().find(|pass| pass.ring.founded() == ring.founded()) else {
             return;
         };
         for request in blocks.iter().flat_map(|block| &block.batch.entries).map(|entry| &entry.signed.request)
@@ -150,20 +153,20 @@ impl Census {
     /// For a ring of which a neighbour's pass may have missed something.
     fn doubt(&mut self, ring: RingId) {
         let is_kin = |pass: &&mut Pass| pass.ring != ring && pass.ring.founded() == ring.founded();
-        self.pass.iter_mut().filter(is_kin).for_each(|pass| pass.in_doubt = true);
+        self.passes.iter_mut().filter(is_kin).for_each(|pass| pass.in_doubt = true);
     }
 
     /// For a ring with versions that we were never told of: a pass under way may have gone past them.
     pub fn start_over(&mut self, now: Instant, ring: RingId, out: &mut Vec<Action>) {
         self.retract(ring, out);
-        self.pass.take_if(|pass| pass.ring == ring);
+        self.passes.retain(|pass| pass.ring != ring);
         self.schedule(ring, now + SOON);
     }
 
     /// For a ring in which some content could not be had, nor so leased.
     pub fn retry(&mut self, now: Instant, ring: RingId, out: &mut Vec<Action>) {
         self.retract(ring, out);
-        if let Some(pass) = self.pass.as_mut().filter(|pass| pass.ring == ring) {
+        if let Some(pass) = self.passes.iter_mut().find(|pass| pass.ring == ring) {
             pass.found.lacking += 1;
         }
         self.hasten(now, ring);
@@ -179,13 +182,9 @@ impl Census {
     }
 
     pub fn poll(&mut self, now: Instant, yard: &mut Yard, out: &mut Vec<Action>) {
-        if self.deadline().is_none_or(|at| now < at) {
-            return;
-        }
-        self.next_tick = now + self.periods.tick;
-        let Some(mut pass) = self.pass.take().or_else(|| self.begin(yard)) else { return };
+        let Some(mut pass) = self.next_pass(now, yard) else { return };
         let Some(snapshot) = yard.seats.get(pass.ring).cloned() else { return };
-        pass.earned = pass.earned.saturating_sub(STEPS);
+        (pass.next_tick, pass.earned) = (now + self.periods.tick, pass.earned.saturating_sub(STEPS));
         let was_counting = pass.is_counting();
         pass.walk(now, yard, out);
         if was_counting && !pass.is_counting() {
@@ -194,7 +193,7 @@ impl Census {
         }
         let whole = pass.found.lacking == 0 && !pass.in_doubt;
         if pass.is_counting() || (whole && (!pass.walks.is_empty() || pass.sweep(&snapshot, yard, out))) {
-            self.pass = Some(pass);
+            self.passes.push_back(pass);
         } else {
             self.schedule(
                 pass.ring,
@@ -211,11 +210,7 @@ impl Census {
     }
 
     pub fn deadline(&self) -> Option<Instant> {
-        match &self.pass {
-            Some(pass) if pass.earned >= STEPS => Some(Instant::default()),
-            Some(_) => Some(self.next_tick),
-            None => self.due.values().min().map(|due| self.next_tick.max(*due)),
-        }
+        self.passes.iter().map(Pass::deadline).chain(self.next_due().map(|(due, _)| due)).min()
     }
 
     fn retract(&mut self, ring: RingId, out: &mut Vec<Action>) {
@@ -229,8 +224,23 @@ impl Census {
         self.due.entry(ring).and_modify(|due| *due = at.min(*due)).or_insert(at);
     }
 
-    fn begin(&mut self, yard: &Yard) -> Option<Pass> {
-        let ring = *self.due.iter().min_by_key(|(_, due)| **due)?.0;
+    /// The ring whose pass can begin soonest, and when.
+    fn next_due(&self) -> Option<(Instant, RingId)> {
+        let has_room = |ring: &RingId| {
+            self.passes.len() < PASSES && self.passes.iter().all(|pass| pass.ring.founded() != ring.founded())
+        };
+        self.due.iter().filter(|(ring, _)| has_room(ring)).map(|(ring, due)| (*due, *ring)).min()
+    }
+
+    /// A new pass, or else the one that has waited longest of those that may go on.
+    fn next_pass(&mut self, now: Instant, yard: &Yard) -> Option<Pass> {
+        match self.next_due().filter(|(due, _)| *due <= now) {
+            Some((_, ring)) => self.begin(ring, yard),
+            None => self.passes.remove(self.passes.iter().position(|pass| pass.deadline() <= now)?),
+        }
+    }
+
+    fn begin(&mut self, ring: RingId, yard: &Yard) -> Option<Pass> {
         self.due.remove(&ring);
         self.last.remove(&ring);
         self.salt = Hash::of("keel/census/1", &self.salt);
@@ -249,6 +259,7 @@ impl Census {
             walks,
             in_doubt: false,
             released: yard.seats.get(ring)?.state.released_bytes().unwrap_or_default(),
+            next_tick: Instant::default(),
             earned: 0,
             bookmark: Some(Bookmark::default()),
             moved: BTreeSet::new(),
@@ -262,6 +273,10 @@ impl Census {
 }
 
 impl Pass {
+    fn deadline(&self) -> Instant {
+        if self.earned >= STEPS { Instant::default() } else { self.next_tick }
+    }
+
     /// Whether it is still going through the ring's own versions.
     fn is_counting(&self) -> bool {
         self.walks.front().is_some_and(|(ring, _)| *ring == self.ring)

@@ -10,8 +10,8 @@ use keel_client::Error;
 use keel_client::core::Recency;
 use keel_proof::content::{Chunk, Content, split};
 use keel_proof::{
-    Blob, Condition, Epoch, Hash, Metadata, Op, Outcome, Pass, Receipt, RingId, ServerId, Setting, SiteId,
-    encode,
+    Blob, Condition, Epoch, Hash, Key, Metadata, Op, Outcome, Pass, Receipt, RingId, ServerId, Setting,
+    SiteId, encode,
 };
 use keel_sim::{Ask, CallId, Damage, Detail, Node, Shape, Sim, Told, key};
 use keel_wire::depot::{Step, ToDepot, Transfer, Uploader};
@@ -418,4 +418,23 @@ fn an_upload_soon_leaves_an_entry_member_that_only_says_it_has_the_chunks() {
     for liars in [&[HOME][..], &[HOME, ServerId(0)], &[HOME, ServerId(2)]] {
         assert!(time_with(liars) < healthy + secs(4), "{liars:?}");
     }
+}
+
+#[test]
+fn a_long_census_of_one_ring_holds_up_no_other() {
+    let mut shape = Shape { secondaries: Vec::new(), projects: 2, ..Shape::tolerating(1) };
+    // At this pace, a pass over the repetitive file takes more than a minute.
+    shape.periods.tick = Duration::from_millis(500);
+    let mut sim = cluster(shape);
+    let content = upload_a_repetitive_file(&mut sim);
+    let op = Op::Save { condition: Condition::Always, content, metadata: Metadata::new() };
+    let (other, bytes) = (sim.projects[1], noise(0, 4096));
+    let small = Ask::Save(Key::new(other, "small"), bytes.clone(), Condition::Always);
+    for ask in [Ask::Administer(sim.file("repetitive"), op), small] {
+        let call = sim.ask(USER, ask);
+        saved(&mut sim, call);
+    }
+    sim.run_for(secs(25));
+    sim.drop_chunks(HOME);
+    assert!(sim.run_until(secs(30), |sim| sim.holds(HOME, other, Hash::of_bytes(&bytes))));
 }

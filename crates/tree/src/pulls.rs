@@ -12,8 +12,11 @@ use keel_wire::tree::{Purpose, ToHolder};
 
 use crate::turn::Turn;
 
-/// The most that one message may ask for.
-pub const CHUNKS_A_FETCH: usize = 64;
+/// The most that one message may ask for. A copy's chunks are queued and sent within a budget. The others are read
+/// at once, at up to 1 MiB each, while the source does nothing else.
+pub fn chunks_a_fetch(purpose: Purpose) -> usize {
+    if purpose == Purpose::Copy { 64 } else { 8 }
+}
 
 /// What a source is allowed beyond its round trip, while there are others to ask.
 const READ_PATIENCE: Duration = Duration::from_millis(80);
@@ -149,7 +152,7 @@ impl<W> Pulls<W> {
             }
         }
         for (source, chunks) in fetches {
-            for chunks in chunks.chunks(CHUNKS_A_FETCH) {
+            for chunks in chunks.chunks(chunks_a_fetch(self.purpose)) {
                 turn.send(source, ToHolder::FetchChunks(self.purpose, chunks.to_vec()));
             }
         }

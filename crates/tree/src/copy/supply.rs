@@ -16,7 +16,7 @@ use super::descent::{self, NODES_A_FETCH};
 use super::window::MOST_CHUNKS;
 use crate::budget::{TO_PRIMARIES, TO_SECONDARIES};
 use crate::chain::Chain;
-use crate::pulls::CHUNKS_A_FETCH;
+use crate::pulls::chunks_a_fetch;
 use crate::turn::Turn;
 
 /// Members are served beyond this, so that secondaries cannot keep one from coming back.
@@ -80,7 +80,7 @@ impl Supply {
 
     pub fn on_fetch_chunks(&mut self, turn: &Turn, from: ServerId, chunks: &[ChunkId]) {
         if let Some(copier) = self.copier(turn, from).filter(|copier| copier.chunks.len() < MOST_CHUNKS) {
-            copier.chunks.extend(chunks.iter().take(CHUNKS_A_FETCH));
+            copier.chunks.extend(chunks.iter().take(chunks_a_fetch(Purpose::Copy)));
         }
     }
 

@@ -13,7 +13,7 @@ use keel_wire::Tag;
 use keel_wire::reply::{Declined, Reply};
 use keel_wire::tree::{Purpose, Span, ToHolder};
 
-use crate::pulls::{CHUNKS_A_FETCH, Pulls};
+use crate::pulls::{Pulls, chunks_a_fetch};
 use crate::turn::Turn;
 
 const WAITERS: usize = 8192;
@@ -110,7 +110,7 @@ impl Contents {
         relay: bool,
     ) {
         let mut answers = Vec::new();
-        for &chunk in chunks.iter().take(CHUNKS_A_FETCH) {
+        for &chunk in chunks.iter().take(chunks_a_fetch(purpose)) {
             match turn.place.context.disk.chunk(&chunk) {
                 None if relay && self.pulls(purpose).waiting() < WAITERS => {
                     self.pulls(purpose).want(turn.now.instant, chunk, Waiter::Server(from));

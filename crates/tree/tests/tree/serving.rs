@@ -304,3 +304,20 @@ fn a_head_that_a_new_view_certifies_again_reaches_followers() {
     assert_eq!(world.bytes(&read), b"first");
     assert_eq!(world.ring.height(), height);
 }
+
+#[test]
+fn one_message_makes_a_source_read_only_a_few_chunks() {
+    let mut world = World::new(1);
+    world.save("a", b"one");
+    world.run(ms(200));
+    world.meddler = Box::new(|_, _, message| {
+        if let Some(ToHolder::FetchChunks(_, chunks)) = between_holders(message) {
+            *chunks = vec![chunks[0]; 1000];
+        }
+        Some(ms(0))
+    });
+    assert_eq!(world.cat(world.ranked(HOME)[0], "a"), b"one");
+    let carried =
+        |(.., sent): (_, _, &ToHolder)| if let ToHolder::Chunks(_, sent) = sent { sent.len() } else { 0 };
+    assert_eq!(world.traffic().map(carried).sum::<usize>(), 8);
+}
