@@ -25,6 +25,7 @@ the day it was written, and [docs/benchmarks.md](../docs/benchmarks.md) has the 
 - [Fresh reads without proofs](fresh-reads-without-proofs.md): what a member attests
 - [When a client stops waiting](when-a-client-stops-waiting.md), and [reading past bad caches](reading-past-bad-caches.md)
 - [Renaming files](renaming-files.md): one request, and what that did to the collector
+- [Bounding a read](bounding-a-read.md): tokens, doubling waits, and no exemption
 - [Moving large files](moving-large-files.md): one uplink, seven members
 - [Syncing a folder](syncing-a-folder.md): which side changed, and links that lead outside
 - [The S3 gateway](the-s3-gateway.md): why the ring, and not the gateway, keeps the rules of versions, uploads and retries
@@ -32,7 +33,8 @@ the day it was written, and [docs/benchmarks.md](../docs/benchmarks.md) has the 
 **The disk**
 - [The Merkle map](the-merkle-map.md), and [the map on disk](the-map-on-disk.md): how wide a node is, and where it is kept
 - [The store](the-store.md), and [one file for a vote](one-file-for-a-vote.md): what a sync waits for
-- [Copying a state](copying-a-state.md): when the descent may stop
+- [Copying a state](copying-a-state.md): when the descent may stop, and when a chunk is given up
+- [Repeated chunks](repeated-chunks.md): a megabyte that describes gigabytes
 - [Collecting abandoned uploads](collecting-abandoned-uploads.md), and [expiring versions](expiring-and-collecting.md): getting space back
 - [Finding lost data](finding-lost-data.md): members challenge each other
 

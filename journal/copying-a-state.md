@@ -43,3 +43,25 @@ failed at once. Fetching such a node now lowers the serial that we trust.
 wiped. It had copied every ring with its content about 1.7 s after it started, and voted under its new key in all of them
 about 0.8 s later. Then all 16 secondaries were wiped at once: no read failed, and in those 5 s the p99 excess of saves
 was 130 ms, against 72 ms before and 137 ms after. Neither has been measured at peak, or with a large map.
+
+## A chunk that nobody will give
+
+**Decided:** a copy never judges that a chunk is not needed. Once every member has denied having it, but for at most f that have delivered
+nothing for 10 s, the copy goes on and leaves the search to the depot (`tree/src/copy/refill.rs`).
+
+A version may expire during a long copy, and its chunks are then collected everywhere. The copy used to go on only if *every* member denied
+the chunk. With one member silent it asked for ever. In the simulator, three honest members of four then saved nothing for ten minutes.
+
+| option | |
+|---|---|
+| go on after 2f+1 denials | The f that have not answered may be honest, slow, and the only holders, as after a recovery. Not built. |
+| begin again at a newer state, which no longer names the chunk | That would be a proof. But a chunk that is truly lost is named by every state, so it would still wait for the silent member. And on a busy ring something may expire during every round. Not built. |
+| wait for a member until it has said nothing for 10 s | Written first, and dropped on rereading: two liars can each deny one chunk and withhold the other, and neither is ever silent. |
+| wait for a member until it has *delivered* nothing for 10 s (kept) | Each delivery is progress, so the copy ends. |
+
+Going on deletes nothing. The depot's census looks for what the ring's *current* state names, every 30 s while it lacks any, and a member that is
+leaving keeps its copy until its successors lack nothing. The price is that a member may vote while it lacks a chunk that at most f others have.
+That was already so when all denied it.
+
+Each such chunk holds its place in the window for 10 s. Giving one up widens the window, or a copy would get through two large chunks in that time.
+At the widest it is 64 MiB, so expired content goes by at about 6 MB/s while a member is silent. That figure is arithmetic.

@@ -207,3 +207,29 @@ One run on a file of 200 MB, with f = 1. `strace` counted the bytes on the clien
 | a source that grows, or is deleted | "it changed while it was being read", and no version |
 | `cp -r` of three files of 300 MB | 177 MiB; 271 before its transfers shared one window (b9a8161) |
 | every disk 94% full | "out of disk space", for a small save too (7da4c16); reads and deletes go on |
+
+## An upload whose ring moves
+
+**Decided:** a server that has left a ring hands the chunks of unfinished uploads to the members before it deletes them (`depot/src/handoff.rs`).
+
+A joiner copies what versions name, and an upload has no version until its end. So when all of a ring's members were replaced during an upload, its first
+chunks went with them, and the upload failed at the very end.
+
+| option | |
+|---|---|
+| the client sends them again | A pipe cannot be read twice. Not built. |
+| the client watches for handovers, and has the new members fetch | It races the leavers' deletion, and a client that waits for its input would have to poll. Not built. |
+| joiners list the members' leases, and copy those too | Every member scans its disk for every joiner, and a liar's list needs f+1 to agree. Not built. |
+| leavers keep them until the lease ends | That is two days, and a drained server is switched off. Not built. |
+| leavers hand them off (kept) | The leaver scans its disk anyway, and speaks only of what it holds. |
+
+The leaver waits for a quorum, and gives up after 60 s without progress. Meanwhile members may fetch from it. A leaver that is switched off or restarted
+before its scan has reached a chunk hands nothing off; one holder among the leavers is enough. Such an upload fails with a true error, and nothing saved is lost.
+
+## An upload beside a liar
+
+A save of 5 MB had taken 16 s beside a liar, which looked like the 5 s and then 10 s that a chunk may take to move. In the simulator it took 8.0 s with a
+lying entry member, against 1.9 s. The entry said that it held a chunk. About a second later the others said that they could not get it, and the client waited out
+the 5 s all the same. It now counts those refusals, and the save takes 4.7 s. A later round also no longer sets all members searching before anyone
+has the chunk. We expected that to speed up a save beside a silent entry, and it did not: that is 7.7 s, of which 2 s go on members finding out for themselves.
+We did not reproduce the 16 s. An entry that takes a chunk and then says nothing still costs the 5 s once, since it looks like a slow uplink.

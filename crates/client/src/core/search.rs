@@ -1,7 +1,7 @@
 //! An errand that puts one [`Question`] to the servers of a [`Route`](super::route::Route): one at a time, in rounds.
 //!
 //! A server that is late stays asked, so the first good answer wins, whoever sends it. What one read can cost is
-//! bounded, whatever is late and however many clients there are. In its 10 s it sends at most 20 requests, and at
+//! bounded, whatever is late and however many clients there are. In its 10 s it sends at most 22 requests, and at
 //! most 9 unless servers refuse it:
 //!
 //! | requests | when |
@@ -11,7 +11,7 @@
 //! | 2 | past a late server, with tokens that answers have earned ([`Hedges`](keel_machine::Hedges)) |
 //! | 5 | past a late server, after waits that double from 250 ms |
 //! | 4 | at once, past a refusal, a lie or a broken link |
-//! | the rest | past further refusals, after pauses that double from 100 ms |
+//! | the rest | past further refusals, after pauses that double from 100 ms to 2 s, less up to half at random |
 
 use std::time::Duration;
 
@@ -35,7 +35,7 @@ const MOST_DOUBLINGS: usize = 3;
 /// Enough to get past every server that a route has at the reader's own site.
 const PROMPT_RETRIES: u32 = 4;
 const FIRST_RETRY_PAUSE: Duration = Duration::from_millis(100);
-const LONGEST_RETRY_PAUSE: Duration = Duration::from_secs(4);
+const LONGEST_RETRY_PAUSE: Duration = Duration::from_secs(2);
 
 /// What any one server can answer, since the answer proves itself.
 pub(crate) trait Question: Send {

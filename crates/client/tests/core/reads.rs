@@ -279,7 +279,7 @@ fn requests_of_a_failed_read(stage: &mut Stage, ring: &Ring, refuses: impl Fn(us
 
 #[test]
 fn a_read_sends_a_bounded_number_of_requests_whatever_is_late_or_refused() {
-    for (one_in, most) in [(usize::MAX, 9), (1, 20), (2, 20), (3, 20)] {
+    for (one_in, most) in [(usize::MAX, 9), (1, 22), (2, 22), (3, 22)] {
         let (ring, _, two, mut stage) = two_versions();
         (0..300).for_each(|_| _ = stage.read_from(&two, &ring, b"two"));
         for _ in 0..4 {
