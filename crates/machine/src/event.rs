@@ -72,9 +72,9 @@ pub enum Event {
 /// For [admission](crate::admission), logs, metrics and the simulator's count of rare paths. No machine hears of one.
 #[derive(Clone, Debug)]
 pub enum Notice {
-    /// A peer sent something that an honest one would not have. The peer is throttled for a while.
+    /// A peer sent something that an honest one would not have. A peer that keeps doing so is throttled.
     Misbehaved { peer: Peer, why: Invalid },
-    /// This connection showed the pass of a user who is enrolled, or who has a right in a project.
+    /// This connection showed the pass of an administrator, an enrolled user, or a user with a right in a project.
     Recognised { link: Link, user: PublicKey },
     /// Another member could not show a chunk that it must keep. Its disk may be to blame.
     FailedChallenge(RingId, ServerId),

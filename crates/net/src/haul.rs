@@ -18,7 +18,7 @@ use crate::LinkError;
 use crate::socket::Stream;
 
 /// Each encrypts and sends about a gigabyte a second.
-const MOST_THREADS: usize = 4;
+pub(crate) const MOST_THREADS: usize = 4;
 
 /// Their name. A panic there ends one connection, and nothing else.
 pub const BULK_THREAD: &str = "net-bulk";

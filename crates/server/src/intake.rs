@@ -4,8 +4,9 @@
 //! The checks leave their result in the verifier's memory, so that a part, which has only one thread, repeats
 //! them for the price of a lookup.
 
+use std::pin::pin;
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use keel_machine::admission::{Account, Refusal};
 use keel_machine::{Action, Link, Notice, Part, Peer};
@@ -13,8 +14,9 @@ use keel_net::{Inbox, PerKey};
 use keel_proof::limits::BATCH_ENTRIES;
 use keel_proof::{Entry, Invalid, Verifier};
 use keel_wire::{Lane, Message};
-use tokio::sync::Mutex;
+use tokio::sync::{Mutex, OwnedMutexGuard};
 use tokio::task::coop::consume_budget;
+use tokio::time::{sleep, timeout};
 
 use crate::mailbox::Payer;
 use crate::world::World;
@@ -26,6 +28,9 @@ const STEPS_PER_CHECK: usize = 8;
 /// Checking more signatures together than this saves little, and holds the thread longer.
 const TOGETHER: usize = 16;
 
+/// How soon a message that waits for its turn first looks whether its account has changed.
+const LOOK_AGAIN: Duration = Duration::from_millis(2);
+
 pub(crate) struct Intake {
     verifier: Verifier,
     world: Arc<World>,
@@ -36,9 +41,7 @@ pub(crate) struct Intake {
 
 impl Inbox for Intake {
     async fn deliver(&self, from: Peer, message: Message, bytes: usize) {
-        let account = self.account(from);
-        let turn = self.turns.get((account, message.lane()), Mutex::default);
-        let _turn = turn.lock().await;
+        let (account, _turn) = self.take_turn(from, &message, bytes).await;
         let part = Part::of(&message).unwrap_or(Part::Tree);
         let payer = match self.admit(from, account, &message, bytes).await {
             Ok(payer) => payer,
@@ -71,6 +74,22 @@ impl Intake {
         Self { verifier, world, turns: PerKey::default() }
     }
 
+    /// A message leaves its place in the queue only if its sender is recognised, or caught, while it waits.
+    async fn take_turn(&self, from: Peer, message: &Message, bytes: usize) -> (Account, OwnedMutexGuard<()>) {
+        let payer = || self.world.admission.lock().payer(self.world.clock.instant(), from, message, bytes);
+        loop {
+            let (account, mut patience) = (payer(), LOOK_AGAIN);
+            let mut turn = pin!(self.turns.get((account, message.lane()), Mutex::default).lock_owned());
+            loop {
+                match timeout(patience, &mut turn).await {
+                    Ok(turn) => return (account, turn),
+                    Err(_) if payer() != account => break,
+                    Err(_) => patience *= 2,
+                }
+            }
+        }
+    }
+
     /// Waits until the account has paid its debts.
     async fn admit(
         &self,
@@ -89,7 +108,7 @@ impl Intake {
                 }
                 admission.opens(account)
             };
-            tokio::time::sleep(opens.since(now)).await;
+            sleep(opens.since(now)).await;
         }
     }
 

@@ -19,6 +19,10 @@ const BURST_MS: u64 = 500;
 /// How long after its last offence a peer is throttled. A throttled member can still vote in a quiet ring.
 const THROTTLE: Duration = Duration::from_secs(10);
 
+/// A second, from one server. A ring with more than f liars can make honest servers disagree on what is valid, a
+/// few times a second. That must not slow those servers in their other rings.
+const TOLERATED_OFFENCES: u64 = 100;
+
 /// What a connection may use as a newcomer: enough to look up a project, and to show a right in it.
 const WELCOME: Duration = Duration::from_millis(2);
 
@@ -31,7 +35,8 @@ pub enum Account {
     /// A user who is enrolled, or has a right in a project. It pays for every connection that shows its pass.
     /// A connection that several users share is charged to the first.
     User(PublicKey),
-    /// Connections that have cost little so far. They do not wait behind strangers who flood.
+    /// The cheap messages of connections that have cost little so far. A user's introduction therefore does not
+    /// wait behind strangers who flood.
     Newcomers,
     Strangers,
     /// Clients' connections that lately sent something invalid.
@@ -45,6 +50,7 @@ pub(super) struct Accounts {
     earlier_users: BTreeMap<PublicKey, PublicKey>,
     /// What each open connection has used as a newcomer.
     welcomed: BTreeMap<Link, Duration>,
+    offences: BTreeMap<ServerId, RateLimit<BURST_MS>>,
     throttled: BanList<Peer>,
     limits: BTreeMap<Account, RateLimit<BURST_MS>>,
 }
@@ -83,8 +89,17 @@ impl Accounts {
         self.throttled.lift(Peer::Client(link));
     }
 
-    pub fn throttle(&mut self, now: Instant, peer: Peer) {
-        if !matches!(peer, Peer::Client(link) if !self.welcomed.contains_key(&link)) {
+    pub fn note_offence(&mut self, now: Instant, peer: Peer) {
+        let is_too_much = match peer {
+            Peer::Client(link) => self.welcomed.contains_key(&link),
+            Peer::Server(server) => {
+                let offences = self.offences.entry(server).or_default();
+                let is_tolerated = offences.is_open(now) && !self.throttled.contains(now, peer);
+                offences.spend(now, is_tolerated.into(), TOLERATED_OFFENCES);
+                !is_tolerated
+            }
+        };
+        if is_too_much {
             self.throttled.ban(now, peer, THROTTLE);
         }
     }

@@ -31,6 +31,9 @@ const ANSWER_TIME: Duration = Duration::from_secs(60);
 const PER_MESSAGE: Duration = Duration::from_micros(10);
 const PER_BYTE: Duration = Duration::from_nanos(5);
 
+/// The largest message that counts as cheap for a newcomer.
+const CHEAP_BYTES: usize = 8 * 1024;
+
 pub struct Admission {
     directory: Arc<Directory>,
     lineages: BTreeMap<RingId, Lineage>,
@@ -41,7 +44,7 @@ pub struct Admission {
 
 #[derive(Debug, PartialEq, Eq)]
 pub enum Refusal {
-    /// No honest peer sends this. The caller reports it as a [`Notice::Misbehaved`], which throttles the peer.
+    /// No honest peer sends this. The caller reports it as a [`Notice::Misbehaved`], which counts against the peer.
     Offence(Invalid),
     /// An honest server may send this if it is behind or ahead of us, or if we have restarted since we asked.
     Unexpected,
@@ -57,9 +60,19 @@ impl Admission {
         }
     }
 
-    /// Who pays for this peer's next message.
+    /// Who pays for this peer's connection, and for its frames until they are decoded.
     pub fn account(&self, now: Instant, peer: Peer) -> Account {
         self.accounts.of(now, peer)
+    }
+
+    /// Who pays for this message.
+    pub fn payer(&self, now: Instant, peer: Peer, message: &Message, bytes: usize) -> Account {
+        match self.account(now, peer) {
+            Account::Newcomers if bytes > CHEAP_BYTES || !Row::of(message).deferred_work.is_zero() => {
+                Account::Strangers
+            }
+            account => account,
+        }
     }
 
     /// The account's next message must wait until then.
@@ -82,7 +95,10 @@ impl Admission {
     ) -> Result<(), Refusal> {
         let row = Row::of(message);
         match from {
-            Peer::Client(link) => self.accounts.heard(link),
+            Peer::Client(link) => {
+                self.accounts.heard(link);
+                self.charge(now, (from, account), row.deferred_work);
+            }
             Peer::Server(server) => self.accounts.charge_deferred(now, server, row.deferred_work),
         }
         self.charge(now, (from, account), PER_MESSAGE + PER_BYTE * bytes as u32);
@@ -120,7 +136,7 @@ impl Admission {
                 self.lineages.insert(lineage.ring(), lineage.clone());
             }
             Action::Notice(Notice::Recognised { link, user }) => self.accounts.recognise(*link, *user),
-            Action::Notice(Notice::Misbehaved { peer, .. }) => self.accounts.throttle(now, *peer),
+            Action::Notice(Notice::Misbehaved { peer, .. }) => self.accounts.note_offence(now, *peer),
             _ => {}
         }
     }

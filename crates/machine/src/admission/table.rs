@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use keel_proof::content::CHUNK_BYTES;
-use keel_proof::{Epoch, RingId};
+use keel_proof::{Epoch, Op, Query, RingId};
 use keel_wire::depot::{Step, ToDepot, Transfer};
 use keel_wire::ring::{ToMember, ToRing};
 use keel_wire::tree::{ToHolder, ToTree};
@@ -24,6 +24,13 @@ const A_SEAL: Duration = Duration::from_micros(20);
 /// A certificate and a chain of epochs, on the link back.
 const A_CERTIFICATE: Duration = Duration::from_micros(40);
 
+/// A place in a block, which every member executes.
+const A_SAVE: Duration = Duration::from_micros(200);
+/// The same, for a request that may carry certificates or orders to check.
+const AN_OPERATION: Duration = Duration::from_millis(2);
+/// A page of a listing or a history, or a report on a seat, on the link back.
+const A_PAGE: Duration = Duration::from_micros(200);
+
 pub(super) struct Row {
     pub sender: Sender,
     /// On the wire.
@@ -31,7 +38,7 @@ pub(super) struct Row {
     pub asks: Option<Topic>,
     /// The message is taken only from a server that we lately asked about this topic.
     pub answers: Option<Topic>,
-    /// The processor time that a server's message causes after it has been handled, where no timing sees it.
+    /// The processor time that the message causes after it has been handled, where no timing sees it.
     pub deferred_work: Duration,
 }
 
@@ -95,9 +102,12 @@ fn from(sender: Sender, most_bytes: usize) -> Row {
 fn to_ring(message: &ToRing) -> Row {
     match message {
         // A request that is merely too large is let in, so that its author is told why it is invalid.
-        ToRing::Submit { .. } => from(Client, CHUNK),
+        ToRing::Submit { update, .. } => match update.entry.signed.request.op {
+            Op::Save { .. } | Op::Delete { .. } => from(Client, CHUNK).causes(A_SAVE),
+            _ => from(Client, CHUNK).causes(AN_OPERATION),
+        },
         ToRing::Await { .. } | ToRing::Survey(_) => from(Client, SMALL),
-        ToRing::Obey(..) => from(Client, LARGE),
+        ToRing::Obey(..) => from(Client, LARGE).causes(A_PAGE),
         ToRing::Attest { .. } => from(Server, SMALL).asks(Attestation).causes(A_SEAL),
         ToRing::Pulse(..) => from(Primary, SMALL),
         ToRing::Member { ring, epoch, message } => to_member(Member(*ring, *epoch), message),
@@ -123,6 +133,9 @@ fn to_member(member: Sender, message: &ToMember) -> Row {
 
 fn to_tree(message: &ToTree) -> Row {
     match message {
+        ToTree::Read(read) if matches!(read.query, Query::List { .. } | Query::History { .. }) => {
+            from(Client, SMALL).causes(A_PAGE)
+        }
         ToTree::Read(_) | ToTree::ReadChunk { .. } | ToTree::Survey(_) => from(Client, SMALL),
         ToTree::Attested { ring, epoch, .. } => from(Member(*ring, *epoch), SMALL).answers(Attestation),
         // A primary follows no ring but the catalog.

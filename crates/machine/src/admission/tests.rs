@@ -1,10 +1,10 @@
 use keel_proof::{
     Administrators, Epoch, Hash, Layout, PublicKey, SecretKey, Server, Site, SiteId, Time, View,
 };
-use keel_proof::{Height, VotingKeys};
+use keel_proof::{ClusterId, Entry, Height, Key, Op, ProjectId, Request, VotingKeys};
 use keel_wire::Tag;
 use keel_wire::reply::{Declined, Reply};
-use keel_wire::ring::{Echo, Standing, ToMember, ToRing};
+use keel_wire::ring::{Asker, Echo, Standing, ToMember, ToRing, Update};
 use keel_wire::tree::{ToHolder, ToTree};
 
 use super::*;
@@ -57,9 +57,13 @@ fn pulse() -> Message {
     Message::Ring(ToRing::Pulse(Vec::new(), Echo::default()))
 }
 
+fn caught(peer: Peer) -> Action {
+    Action::Notice(Notice::Misbehaved { peer, why: Invalid::Signature })
+}
+
 impl Admission {
     fn judge(&mut self, now: Instant, from: Peer, message: &Message) -> Result<(), Refusal> {
-        self.admit(now, (from, self.account(now, from)), message, 100)
+        self.admit(now, (from, self.payer(now, from, message, 100)), message, 100)
     }
 
     /// How many of these messages are admitted in ten seconds, if each takes 100 µs to handle, and a new one is
@@ -68,7 +72,7 @@ impl Admission {
         let cost = Duration::from_micros(100);
         let is_admitted = |step: &u32| {
             let (now, peer) = (from + cost * *step, sender((*step).into()));
-            let account = self.account(now, peer);
+            let account = self.payer(now, peer, message, 100);
             let is_admitted = self.opens(account) <= now && self.judge(now, peer, message).is_ok();
             self.charge(now, (peer, account), if is_admitted { cost } else { Duration::ZERO });
             is_admitted
@@ -143,9 +147,18 @@ fn a_peer_that_is_caught_is_throttled_and_later_forgiven() {
         let mut admission = admission();
         admission.observe(START, &Action::Notice(Notice::Recognised { link: link(0), user: link(1).key }));
         admission.judge(START, peer, &message).unwrap();
-        admission.observe(START, &Action::Notice(Notice::Misbehaved { peer, why: Invalid::Signature }));
+        (0..100).for_each(|_| admission.observe(START, &caught(peer)));
         assert!((500..1000).contains(&admission.flood(START, |_| peer, &message)));
         assert_eq!(admission.flood(START + ANSWER_TIME, |_| peer, &message), 100_000);
+    }
+}
+
+#[test]
+fn a_server_that_is_blamed_a_few_times_a_second_keeps_its_share() {
+    let mut admission = admission();
+    for now in (0..1000).map(|tick| START + Duration::from_millis(20 * tick)) {
+        admission.observe(now, &caught(PRIMARY));
+        assert!(!admission.is_limited(now, admission.account(now, PRIMARY)));
     }
 }
 
@@ -162,6 +175,20 @@ fn strangers_share_one_allowance_and_leave_newcomers_and_users_theirs() {
     let second_connection = Peer::Client(Link { number: 77, ..link(0) });
     assert_eq!(admission.account(START, second_connection), Account::User(user));
     assert_eq!(admission.flood(START, |_| second_connection, &SURVEY), 100_000);
+}
+
+#[test]
+fn strangers_pay_for_what_every_member_must_execute_even_on_new_connections() {
+    let (author, key) = (SecretKey::from_seed([0; 32]), Key::new(ProjectId::CATALOG, ""));
+    let (cluster, op) = (ClusterId::default(), Op::FollowCatalog(Vec::new()));
+    let request = Request { cluster, author: author.public(), expires: Time(0), nonce: 0, key, op };
+    let entry = Entry { signed: request.sign(&author), receipts: Vec::new() };
+    let asker = Asker { tag: Tag(0), ring: RingId::CATALOG, epoch: Epoch(0) };
+    let submit =
+        Message::Ring(ToRing::Submit { asker, update: Update { entry, content: Default::default() } });
+    let mut admission = admission();
+    assert!(admission.flood(START, |step| Peer::Client(link(step)), &submit) < 1100);
+    assert!(admission.opens(Account::Newcomers) <= START);
 }
 
 #[test]

@@ -7,6 +7,7 @@
 mod arriving;
 mod clients;
 mod reader;
+mod turns;
 
 use std::collections::{BTreeMap, HashMap};
 use std::convert::Infallible;
@@ -21,19 +22,20 @@ use keel_proof::{Directory, PublicKey, ServerId};
 use keel_wire::{FRAME_BYTES, Lane, Message};
 use parking_lot::{Mutex, RwLock};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::oneshot;
+use tokio::sync::{Semaphore, oneshot};
 use tokio::time::{sleep, timeout};
 use tokio_rustls::{TlsAcceptor, server::TlsStream};
 
 use self::arriving::Arriving;
 pub(crate) use self::clients::Clients;
 use self::reader::Reader;
+use self::turns::in_turn;
 use crate::dial::{HANDSHAKE, IDLE, unused_for};
 use crate::hello::{GREETING_BYTES, Hello, Welcome};
 use crate::outbox::Outbox;
 use crate::strands::STRANDS;
 use crate::wan::Path;
-use crate::{Buffers, Endpoint, Frame, LinkError, Meter, Refusal, Wan, frame, haul, socket, tls};
+use crate::{Buffers, Endpoint, Frame, LinkError, Meter, PerKey, Refusal, Wan, frame, haul, socket, tls};
 
 const HANDSHAKES: usize = 1024;
 
@@ -76,6 +78,8 @@ pub(crate) struct Acceptor<I> {
     clients: Arc<Clients>,
     arriving: Arriving,
     client_frame_bytes: usize,
+    /// Apart for the threads that carry the further strands.
+    turns: PerKey<(Account, bool), Semaphore>,
     warned: Mutex<Option<Instant>>,
 }
 
@@ -89,7 +93,7 @@ impl<I: Inbox> Acceptor<I> {
         inbox: Arc<I>,
     ) -> Self {
         let (tls, meter) = (endpoint.credentials.acceptor(), Arc::clone(endpoint.meter()));
-        let (handshakes, warned) = Default::default();
+        let (handshakes, turns, warned) = Default::default();
         let (arriving, client_frame_bytes) = (Arriving::new(buffers.arriving), buffers.client_frame);
         Self {
             tls,
@@ -102,6 +106,7 @@ impl<I: Inbox> Acceptor<I> {
             clients,
             arriving,
             client_frame_bytes,
+            turns,
             warned,
         }
     }
@@ -189,8 +194,12 @@ impl<I: Inbox> Acceptor<I> {
                 let Some(outbox) = self.clients.admit(link, path.clone(), lease) else {
                     return Err(refuse(connection, Refusal::Full).await);
                 };
+                let (from, is_further) = (Peer::Client(link), hello.strand > 0);
+                let threads = if is_further { haul::MOST_THREADS } else { 1 };
+                let turns =
+                    || self.turns.get((self.inbox.account(from), is_further), || Semaphore::new(threads));
                 let ended = tokio::select! {
-                    ended = self.converse(connection, Peer::Client(link), hello.lane, &outbox, path.as_ref()) => ended,
+                    ended = in_turn(self.converse(connection, from, hello.lane, &outbox, path.as_ref()), turns) => ended,
                     _ = displaced => Err(LinkError::Closed),
                 };
                 self.clients.remove(link);

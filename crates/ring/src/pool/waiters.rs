@@ -7,7 +7,7 @@ use keel_proof::{RequestKey, Time};
 use keel_wire::ring::Asker;
 
 /// When there are this many, the connection with the most loses its own. A client asks again anyway.
-const WAITERS: usize = 100_000;
+const WAITERS: usize = 50_000;
 
 #[derive(Clone, Copy)]
 pub(crate) struct Waiter {
@@ -31,7 +31,7 @@ impl Waiters {
         {
             self.drop_link(greediest);
         }
-        let waiters = self.by_request.entry(request).or_default();
+        let waiters = self.by_request.entry(request).or_insert_with(|| Vec::with_capacity(1));
         if let Some(known) = waiters.iter_mut().find(|known| known.link == waiter.link) {
             *known = Waiter { early: known.early || waiter.early, ..waiter };
         } else {

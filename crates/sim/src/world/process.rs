@@ -129,12 +129,12 @@ impl Process {
 
     /// As the server's intake does. A message whose account is in debt comes again when the debt is paid.
     fn admit(&mut self, now: Now, part: Part, from: Peer, message: Message, out: &mut Vec<Effect>) {
-        let account = self.admission.account(now.instant, from);
+        let bytes = borsh::object_length(&message).expect("a message can be encoded");
+        let account = self.admission.payer(now.instant, from, &message, bytes);
         let wait = self.admission.opens(account).since(now.instant);
         if !wait.is_zero() {
             return out.push(Effect::Later(wait, Task::Input(part, Input::Message(from, message))));
         }
-        let bytes = borsh::object_length(&message).expect("a message can be encoded");
         match self.admission.admit(now.instant, (from, account), &message, bytes) {
             Ok(()) if self.processors.is_none() => self.handle(now, part, Input::Message(from, message), out),
             Ok(()) => {

@@ -196,7 +196,8 @@ impl Reads {
             return Ok(());
         }
         let (found, answer) = self.prove_to(turn, link, snapshot, read)?;
-        if is_known(snapshot, read, &found)? {
+        let is_administrator = turn.place.context.directory.administrators.keys.contains(&read.pass.user);
+        if is_administrator || is_known(snapshot, read, &found)? {
             turn.recognise(link, read.pass.user);
         }
         let content = if let Found::Version(Some(version)) = found { version.content } else { None };
