@@ -1,6 +1,7 @@
 //! The lab's commands, with real server processes at four sites.
 
 mod bench;
+mod floods;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;

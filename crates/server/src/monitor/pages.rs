@@ -60,6 +60,12 @@ impl Findings {
             "Messages a link had no room for",
             named("messages_dropped"),
         );
+        page.family(
+            "unexpected_messages_total",
+            "counter",
+            "Messages from servers that were refused without blame",
+            named("messages_unexpected"),
+        );
         let labelled = |prefix, label| {
             let under =
                 counts.iter().filter_map(move |(name, count)| Some((name.strip_prefix(prefix)?, count)));

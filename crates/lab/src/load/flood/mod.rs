@@ -199,8 +199,8 @@ impl Attacker {
         if self.kind == FloodKind::UnfinishedFrames {
             let takes_large = self.stolen.is_some() || target.server.role == Role::Primary;
             let length = if takes_large { FRAME_BYTES } else { SECONDARY_FRAME_BYTES };
-            // Half of them stop early, and half a byte short of the end.
-            let sent = if target.links.len().is_multiple_of(2) { length / 400 } else { length - 1 };
+            // Most stop early. The first and every eighth stop one byte short of the end.
+            let sent = if target.links.len() % 8 == 1 { length - 1 } else { length / 400 };
             return [&(length as u32).to_le_bytes()[..], &vec![0; sent]].concat();
         }
         let mut bytes = framed(&self.messages.next(self.kind, pass, me));

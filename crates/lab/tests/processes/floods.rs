@@ -1,0 +1,43 @@
+//! One attacker floods every server. How long others wait is for the benchmarks: here they must be served at all.
+
+use crate::bench::{Bench, succeed};
+
+/// With files of one large frame.
+const LOAD: &str = "duration_s = 6
+    traffic = [
+        { op = 'save', per_s = 20 },
+        { op = 'create', per_s = 3, size = { median = 262144 } },
+        { op = 'read', per_s = 50 },
+    ]";
+
+const MEMORY_SETTING: u64 = 1 << 30;
+
+/// Returns the remarks of the run.
+fn withstand(workload: &str, settings: &[&str]) -> Vec<String> {
+    let bench = Bench::new(LOAD);
+    let mut run = bench.run("run");
+    run.arg(format!("{}/../../lab/workloads/{workload}.toml", env!("CARGO_MANIFEST_DIR")));
+    succeed(run.args(settings.iter().flat_map(|setting| ["--set", setting])));
+    for operation in bench.history("run").iter().filter(|it| it["phase"] == "run" && it["op"] != "read") {
+        assert_eq!(operation["outcome"], "ok", "{operation}");
+    }
+    let info = bench.info("run");
+    for server in info.resources.iter().filter(|it| it.role != "clients") {
+        assert!(server.peak_memory_bytes <= MEMORY_SETTING, "{}: {}", server.name, server.peak_memory_bytes);
+    }
+    assert!(!info.remarks.iter().any(|remark| remark.contains("taken for a liar")), "{:?}", info.remarks);
+    info.remarks
+}
+
+#[test]
+fn a_stranger_who_never_finishes_a_frame_stops_no_upload() {
+    let flood = "flood = { only = 'unfinished_frames', connections = 48, megabytes_s = 100 }";
+    assert!(withstand("flood-by-stranger", &[flood]).iter().any(|it| it.ends_with("unfinished_frames")));
+}
+
+#[test]
+fn no_flood_by_any_role_stops_a_save_or_gets_an_honest_server_blamed() {
+    for role in ["stranger", "user", "secondary", "member"] {
+        withstand(&format!("flood-by-{role}"), &["flood = { connections = 4, megabytes_s = 0.3 }"]);
+    }
+}
