@@ -10,7 +10,7 @@ use crate::{Capacity, Detail, Processors, SiteLink};
 
 /// With these, a ring holds about [`SLOW_PROCESSORS_HOLD`] saves a second.
 const SLOW_PROCESSORS: Processors = Processors { slowdown: 8 };
-const SLOW_PROCESSORS_HOLD: u32 = 1500;
+const SLOW_PROCESSORS_HOLD: u32 = 2000;
 
 #[derive(Clone, Copy)]
 pub struct CongestionRow {
@@ -62,6 +62,9 @@ pub fn congestion_rows() -> Vec<CongestionRow> {
         ..campus
     };
     let stampede = Congestion { fault: Some(Upset::AllServersPause(ms(2000))), length: ms(21_000), ..crowd };
+    // These clients get 1,900 saves a second out of the slow processors, which is 20% more than they ask for.
+    let load = Load::Steady { saves_per_s: 1600, reads_per_s: 1000 };
+    let short_of_cores = Congestion { processors: SLOW_PROCESSORS, load, ..stampede };
     let degraded = Upset::HomeDegraded(SiteLink { mbit_s: Some(100), loss_percent: 1.0 });
     let row = |name, trial, bar| CongestionRow { name, trial, bar };
     vec![
@@ -102,11 +105,7 @@ pub fn congestion_rows() -> Vec<CongestionRow> {
         }),
         row("clients: 1,200", crowd, |it| is_calm(it) && it.copies <= 1.2),
         row("clients: 1,200 and a pause", stampede, recovers),
-        row(
-            "clients: 1,200 and a pause, on slow cores",
-            Congestion { processors: SLOW_PROCESSORS, ..stampede },
-            recovers,
-        ),
+        row("clients: 1,200 and a pause, on slow cores", short_of_cores, recovers),
     ]
 }
 
