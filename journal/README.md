@@ -46,6 +46,7 @@ the day it was written, and [docs/benchmarks.md](../docs/benchmarks.md) has the 
 
 **How we know**
 - [The simulator](the-simulator.md), and [an honest opponent](an-honest-opponent.md) to put in it
+- [Finite links and processors](finite-links-and-processors.md) in the simulator, and [forging any message](forging-any-message.md)
 - [A test for every rule](a-test-for-every-rule.md): planted bugs
 - [The lab's load](the-labs-load.md), and [judging its history](judging-a-history.md)
 - [The independent check](the-independent-check.md): every promise, by someone who wrote none of the code

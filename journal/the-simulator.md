@@ -6,16 +6,23 @@ quarter of an hour on 32 cores, which is 0.29 s of one core for each.
 
 ## What is real
 
-The ring, tree and depot, the client's core, the attackers, the vote log with its recovery, the verification
+The ring, tree and depot, the client's core, the attackers, the vote log with its writer and its recovery, the verification
 of checkpoints, and every signature. Messages are passed as values, so framing and TLS are not covered; nor are
 packs and the index, which have tests of their own on real files. The simulated disk keeps only what the `Disk`
 trait promises: one part's sync does not cover another's chunk, and any unsynced sector of the log may revert.
+A cluster may also have [finite links and processors](finite-links-and-processors.md), and three storms in ten have each.
+
+The log's writer was at first a copy, because the real one blocks on a thread. It is now split: `Scribe`
+(`store/src/scribe/mod.rs`) makes the decisions and returns steps, which the server's thread and the simulator
+(`sim/src/world/storage.rs`) each carry out. A writer that leaves content out of the log fails 26 storms of 64. One that does not
+wait for content too large for the log failed none of 160, so that rule has a unit test.
 
 ## Fitting in the time
 
-A seed takes about 0.2 s (60 seeds in 11.7 CPU-seconds, on a busy machine), and some 40% of that is Ed25519. All
-nodes share one `Verifier`, so a signature is checked once and not by every reader. It remembers only what
-passed, so sharing it changes no answer. Users send in bursts, so that 200 updates take fewer blocks. Storms
+A seed took about 0.2 s at first (60 seeds in 11.7 CPU-seconds, on a busy machine), and some 40% of that was Ed25519. All
+nodes then shared one `Verifier`. Now each run of a server and each user has its own, so that a party pays for its own checks,
+and cannot pass one on another's memory. With that, with [forgeries](forging-any-message.md) and with finite links, 400 seeds took
+314 CPU-seconds, on a busier machine. Users send in bursts, so that 200 updates take fewer blocks. Storms
 last 3 to 24 s. Two seeds in three have four members, and the rest seven.
 
 ## Aiming the faults

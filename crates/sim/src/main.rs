@@ -37,7 +37,8 @@ struct Arguments {
 enum Measure {
     /// Hold each attack, fault and shortage of a link or a processor to its bar, on the lab's round trips.
     Trials {
-        /// Only the rows whose name contains one of these.
+        /// Only the rows whose name contains one of these. The shortages take long, and run only when named:
+        /// their names begin with `links:`, `cores:` and `clients:`.
         rows: Vec<String>,
         /// Seeds take turns at the three farthest homes.
         #[arg(long, default_value_t = 6)]
@@ -68,7 +69,7 @@ impl Measure {
             Self::Trials { rows: wanted, seeds, saves_per_s, seed, trace } => {
                 let (mut rows, mut shortages) = (trial::rows(), trial::congestion_rows());
                 rows.retain(|row| is_among(row.name, &wanted));
-                shortages.retain(|row| is_among(row.name, &wanted));
+                shortages.retain(|row| !wanted.is_empty() && is_among(row.name, &wanted));
                 let Some(seed) = seed else {
                     return (rows.is_empty() || trial::table(&rows, saves_per_s.get(), 0..seeds, threads))
                         & (shortages.is_empty() || trial::congestion_table(&shortages, 0..seeds, threads));

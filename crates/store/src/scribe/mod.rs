@@ -7,6 +7,8 @@
 //! [`Scribe`] makes every decision and never waits for another thread, so the simulator runs it too. The server
 //! carries out its steps in `thread`.
 
+#[cfg(test)]
+mod tests;
 pub(crate) mod thread;
 
 use std::collections::VecDeque;
