@@ -13,8 +13,9 @@ use crate::clock::{Clock, SECOND, micros, seconds, unix_us};
 use crate::cluster::Cluster;
 use crate::folder::RunFolder;
 use crate::formats::run_info::RunInfo;
+use crate::formats::workload::FaultKind;
 use crate::load::{Load, audit, flood, preload, roll_call, saved};
-use crate::plan::{Plan, Setup, Sharing};
+use crate::plan::{Plan, Setup, Sharing, Wan};
 use crate::{check, cores, report, wan};
 
 /// Between fixing the start and the first operation.
@@ -229,6 +230,10 @@ async fn date_preload(folder: &RunFolder, clock: Clock) -> Result<()> {
 fn describe(plan: &Plan) -> RunInfo {
     let setup = &plan.setup;
     let beyond = "a site's labs shared checked certificates, where the contract lets only a lab's users";
+    let is_degraded = setup.workload.faults.iter().any(|fault| fault.kind == FaultKind::Degrade);
+    let not_ours = "under --wan none the lab degrades no link: that was left to whoever shapes them";
+    let remarks =
+        [(setup.sharing == Sharing::Site, beyond), (setup.wan == Wan::None && is_degraded, not_ours)];
     RunInfo {
         command: std::env::args().collect::<Vec<_>>().join(" "),
         machine: setup.hosts[setup.me].name.clone(),
@@ -236,7 +241,11 @@ fn describe(plan: &Plan) -> RunInfo {
         wan: setup.wan.to_string(),
         workload: Some(setup.workload.clone()),
         topology: Some(setup.topology.clone()),
-        remarks: (setup.sharing == Sharing::Site).then(|| beyond.into()).into_iter().collect(),
+        remarks: remarks
+            .into_iter()
+            .filter(|(applies, _)| *applies)
+            .map(|(_, remark)| remark.into())
+            .collect(),
         ..RunInfo::default()
     }
 }

@@ -30,6 +30,8 @@ pub(super) enum Cast {
     Preloader,
     Watcher,
     Auditor,
+    /// A user's program for the closed streams, which does not know what the user has seen elsewhere.
+    Copier,
 }
 
 pub(super) struct Actor {

@@ -31,6 +31,14 @@ const LATENESS_SAMPLE: u64 = 8;
 const WATCH_GAP_US: i64 = 5_000;
 const LONGEST_WATCH_US: i64 = 10 * SECOND;
 
+/// A lab's closed streams get a thread and connections of their own, as a bulk copy would, so that they
+/// slow the lab's other users only through the cluster.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Loop {
+    Open,
+    Closed,
+}
+
 pub(super) enum Duty {
     Do(Job),
     /// Read the file, from this time on, until the save shows.
@@ -59,6 +67,12 @@ pub(super) struct Lab {
     findings: Mutex<Findings>,
 }
 
+impl Loop {
+    pub fn of(plan: &Plan, stream: usize) -> Self {
+        if plan.setup.workload.traffic[stream].in_flight.is_some() { Self::Closed } else { Self::Open }
+    }
+}
+
 impl Duty {
     fn job(&self) -> &Job {
         let (Self::Do(job) | Self::Watch { save: job, .. }) = self;
@@ -69,7 +83,7 @@ impl Duty {
 impl Lab {
     pub async fn connect(
         plan: &'static Plan,
-        index: usize,
+        (index, kind): (usize, Loop),
         life: usize,
         shared: Option<Verifier>,
         pen: Pen,
@@ -79,17 +93,12 @@ impl Lab {
             Client::new(Arc::clone(&plan.directory), SiteId(site as u16), shared.unwrap_or_default());
         gateway.warm(&Vec::from_iter(plan.people.projects.iter().map(|project| project.id))).await;
         let mut clients = vec![gateway.clone()];
+        let cast = if kind == Loop::Open { Cast::User } else { Cast::Copier };
         let actor = |number: u32| {
             let apart = plan.setup.sharing == Sharing::User;
             let client = if apart { clients.push_mut(new_client(plan, site)) } else { &gateway };
             let user = client.user(plan.setup.key("user", number as usize));
-            Actor {
-                plan,
-                user,
-                number: Cast::User.number(plan, life, number as usize),
-                pen: pen.clone(),
-                site,
-            }
+            Actor { plan, user, number: cast.number(plan, life, number as usize), pen: pen.clone(), site }
         };
         let users = plan.people.users_of(index).map(actor).collect();
         let streams = plan.setup.workload.traffic.iter();

@@ -28,7 +28,7 @@ use keel_proof::{ServerId, SiteId, Verifier};
 use tokio::sync::{mpsc, oneshot};
 
 use actor::Actor;
-use lab::{Duty, Lab, Shift};
+use lab::{Duty, Lab, Loop, Shift};
 use recorder::Recorder;
 
 use crate::clock::{Clock, SECOND, duration};
@@ -43,8 +43,8 @@ use crate::wan::at_site;
 const LEAD_US: i64 = SECOND / 4;
 const SLICE_US: i64 = SECOND / 20;
 
-/// By lab. `None` for one on another machine.
-type Shifts = Vec<Option<mpsc::UnboundedSender<Shift>>>;
+/// For each thread of this machine's labs.
+type Shifts = BTreeMap<(usize, Loop), mpsc::UnboundedSender<Shift>>;
 
 /// This machine's labs, connected and waiting.
 pub struct Load {
@@ -71,18 +71,18 @@ impl Load {
         let (life, history) = folder.new_history("run")?;
         let recorder = Recorder::start(&history, true)?;
         let verifiers: Vec<Verifier> = (0..plan.setup.sites()).map(|_| Verifier::default()).collect();
-        let (mut shifts, mut labs, mut ready) = (vec![None; plan.people.labs.len()], Vec::new(), Vec::new());
-        for index in plan.local_labs() {
+        let (mut shifts, mut labs, mut ready) = (Shifts::new(), Vec::new(), Vec::new());
+        for (index, kind) in lab_threads(plan) {
             let site = plan.people.labs[index].site;
             let shared = (plan.setup.sharing == Sharing::Site).then(|| verifiers[site].clone());
             let ((sender, receiver), (connected, meters)) = (mpsc::unbounded_channel(), oneshot::channel());
             let pen = recorder.pen();
             let work = move || async move {
-                let lab = Lab::connect(plan, index, life, shared, pen).await;
+                let lab = Lab::connect(plan, (index, kind), life, shared, pen).await;
                 let _ = connected.send(lab.meters());
                 Ok(lab.work(receiver).await)
             };
-            shifts[index] = Some(sender);
+            shifts.insert((index, kind), sender);
             labs.push(at_site(plan, site, work).boxed());
             ready.push(meters);
         }
@@ -115,23 +115,33 @@ impl Load {
     }
 }
 
+fn lab_threads(plan: &Plan) -> impl Iterator<Item = (usize, Loop)> {
+    let has_closed_stream = |lab: &usize| {
+        let mut streams = 0..plan.setup.workload.traffic.len();
+        streams.any(|stream| Loop::of(plan, stream) == Loop::Closed && plan.people.may_issue(stream, *lab))
+    };
+    let closed = plan.local_labs().filter(has_closed_stream).map(|lab| (lab, Loop::Closed));
+    plan.local_labs().map(|lab| (lab, Loop::Open)).chain(closed)
+}
+
 /// A machine that comes back in the middle of a run leaves out what is already past.
 fn hand_out(plan: &Plan, mut schedule: Schedule, labs: &Shifts, clock: Clock) {
     let first = clock.now();
-    let mut duties: Vec<Vec<Duty>> = labs.iter().map(|_| Vec::new()).collect();
     let mut next = schedule.find(|job| job.due >= first);
     while let Some(horizon) = next.as_ref().map(|job| job.due + SLICE_US) {
         thread::sleep(duration(horizon - LEAD_US - clock.now()));
+        let mut duties = BTreeMap::<(usize, Loop), Vec<Duty>>::new();
         while let Some(job) = next.take_if(|job| job.due < horizon) {
             if let Some(watcher) = job.watcher {
-                duties[watcher].push(Duty::Watch { from: schedule.earliest_end(&job), save: job.clone() });
+                let watch = Duty::Watch { from: schedule.earliest_end(&job), save: job.clone() };
+                duties.entry((watcher, Loop::Open)).or_default().push(watch);
             }
-            duties[plan.people.lab_of(job.user)].push(Duty::Do(job));
+            let thread = (plan.people.lab_of(job.user), Loop::of(plan, job.stream));
+            duties.entry(thread).or_default().push(Duty::Do(job));
             next = schedule.next();
         }
-        for (lab, duties) in labs.iter().zip(&mut duties) {
-            let duties = std::mem::take(duties);
-            if let Some(lab) = lab.as_ref().filter(|_| !duties.is_empty()) {
+        for (thread, duties) in duties {
+            if let Some(lab) = labs.get(&thread) {
                 let _ = lab.send(Shift { clock, duties });
             }
         }

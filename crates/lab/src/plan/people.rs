@@ -90,6 +90,12 @@ impl People {
         (lab as u32..self.users as u32).step_by(self.labs.len())
     }
 
+    /// Whether a stream's operations may come from this lab.
+    pub fn may_issue(&self, stream: usize, lab: usize) -> bool {
+        let users = self.streams[stream].users.as_ref();
+        users.is_none_or(|users| users.iter().any(|user| self.lab_of(*user) == lab))
+    }
+
     pub fn preloaded(&self, project: usize) -> impl Iterator<Item = FileId> + use<> {
         (0..self.projects[project].files).map(move |number| FileId { project: project as u32, number })
     }
