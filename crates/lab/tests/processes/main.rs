@@ -91,14 +91,14 @@ fn a_closed_stream_has_no_more_open_than_it_may() {
 
 #[test]
 fn builtin_links_carry_no_more_than_their_rate() {
-    // The leader sends each of these saves to at least two members, which takes it 240 ms.
+    // Each save crosses the leader's link once inward and at least twice outward, at 24 ms each, and has three delays.
     let bench = Bench::new(
-        "files = 0\nnetwork.primary_mbit_s = 4
+        "files = 0\nnetwork.primary_mbit_s = 20
         traffic = [{ op = 'create', per_s = 2, size = { median = 60000 } }]",
     );
     succeed(&mut bench.run("run"));
     let wait = &bench.report("run")["small_save_wait"]["all"];
-    assert!(wait["p50"].as_f64().unwrap() >= 240.0, "{wait}");
+    assert!(wait["p50"].as_f64().unwrap() >= 100.0, "{wait}");
 }
 
 #[test]

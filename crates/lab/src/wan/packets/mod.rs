@@ -4,6 +4,7 @@
 //! reads `burst`s of packets from its hosts' devices, passes them through the site's links (`site`), and hands
 //! them to the thread of the site that they are for.
 
+mod buffers;
 mod burst;
 mod lateness;
 mod site;
@@ -25,6 +26,7 @@ use crate::clock::Clock;
 use crate::formats::run_info::Shaping;
 use crate::formats::topology::Topology;
 use crate::plan::{Link, Links, Node, Rng};
+use buffers::Buffers;
 use lateness::Lateness;
 use site::Site;
 use worker::{Device, Shared, State, Worker};
@@ -62,7 +64,8 @@ impl Shaper {
             let site = Site::new(site, links.clone(), delays, Rng::from_rng(&mut rng));
             let state = Arc::new(Mutex::new(State { site, lateness: Lateness::default(), failure: None }));
             shaper.states.push(Arc::clone(&state));
-            let worker = Worker { shared: Arc::clone(&shaper.shared), inbox, devices };
+            let worker =
+                Worker { shared: Arc::clone(&shaper.shared), inbox, devices, buffers: Buffers::new() };
             shaper
                 .threads
                 .push(thread::Builder::new().name("shaper".into()).spawn(move || worker.run(&state))?);

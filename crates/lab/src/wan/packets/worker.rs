@@ -9,13 +9,13 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
-use bytes::Bytes;
 use parking_lot::Mutex;
 use rustix::event::{PollFd, PollFlags, poll};
 use rustix::io::Errno;
 use tun_rs::SyncDevice;
 
-use super::burst::{Burst, READ_BYTES};
+use super::buffers::Buffers;
+use super::burst::Burst;
 use super::lateness::Lateness;
 use super::site::{Output, Site, Transit};
 use crate::clock::Clock;
@@ -53,6 +53,7 @@ pub struct Worker {
     pub shared: Arc<Shared>,
     pub inbox: Receiver<(Duration, Transit)>,
     pub devices: BTreeMap<Node, Device>,
+    pub buffers: Buffers,
 }
 
 pub struct Device {
@@ -72,14 +73,13 @@ impl Worker {
     }
 
     fn run_until_stopped(&mut self, state: &Mutex<State>) -> Result<()> {
-        let (mut buffer, mut head) = (vec![0; READ_BYTES], Vec::new());
-        let mut deadline = Duration::ZERO;
+        let (mut head, mut deadline) = (Vec::new(), Duration::ZERO);
         while !self.shared.is_stopping.load(Ordering::Relaxed) {
             let idle = self.wait_for_packets(deadline)?;
             self.devices.values_mut().for_each(|device| device.empty_at += idle);
             let began = self.now();
             let mut state = state.lock();
-            self.read(&mut state.site, &mut buffer)?;
+            self.read(&mut state.site)?;
             self.inbox.try_iter().for_each(|(at, transit)| state.site.accept(at, transit));
             self.forward(&mut state, &mut head)?;
             deadline = state.site.deadline().unwrap_or(Duration::MAX).min(began + LONGEST_SLEEP);
@@ -100,16 +100,16 @@ impl Worker {
         }
     }
 
-    fn read(&mut self, site: &mut Site, buffer: &mut [u8]) -> Result<()> {
+    fn read(&mut self, site: &mut Site) -> Result<()> {
         for (node, device) in &mut self.devices {
             for _ in 0..READS_PER_ROUND {
-                let read = device.tun.recv(buffer);
+                let read = device.tun.recv(self.buffers.room());
                 let now = self.shared.started.elapsed();
                 if read.as_ref().is_err_and(|error| error.kind() == ErrorKind::WouldBlock) {
                     device.empty_at = now;
                     break;
                 }
-                let bytes = Bytes::copy_from_slice(&buffer[..read.context("cannot read a packet")?]);
+                let bytes = self.buffers.take(read.context("cannot read a packet")?);
                 if let Some(burst) = Burst::parse(bytes) {
                     site.accept(now, Transit::new(*node, burst, now - device.empty_at));
                 }
