@@ -92,7 +92,7 @@ saved at 68% of eight plain BBR streams, and read from cold at 79%.
 The contract counts a save's copies until its certificate exists. That needs a record of every copy of every save on every machine,
 and a time for the certificate that no one process knows. We count bytes instead: each frame knows how much content of saves it
 carries, and the count rises when the frame is written to its connection. That includes copies sent after the certificate, so it
-can only err against Keel. A quiet run gives 1.00 by clients and 3.00 by servers.
+errs against Keel. A quiet run gives 1.00 by clients and 3.00 by servers.
 
 The echo used to move every bar by its own lateness. On a limited link it waits in the queue that Keel fills, and would excuse Keel
 by Keel's own excess. It now moves no bar when a workload has loss or limits.
