@@ -226,6 +226,9 @@ chunks went with them, and the upload failed at the very end.
 The leaver waits for a quorum, and gives up after 60 s without progress. Meanwhile members may fetch from it. A leaver that is switched off or restarted
 before its scan has reached a chunk hands nothing off; one holder among the leavers is enough. Such an upload fails with a true error, and nothing saved is lost.
 
+**What failed:** this passed in the simulator and not with real servers, which handed off only 36 MiB of about 38. The real store listed a chunk only once it was indexed, and it
+indexes every 32 MiB. The simulated disk listed everything. Now the store does too. It still cannot discard a chunk that is not indexed, so a leaver keeps that tail.
+
 ## An upload beside a liar
 
 A save of 5 MB had taken 16 s beside a liar, which looked like the 5 s and then 10 s that a chunk may take to move. In the simulator it took 8.0 s with a

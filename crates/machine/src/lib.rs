@@ -138,7 +138,7 @@ pub trait Disk: Send + Sync {
         self.size(id).is_some()
     }
 
-    /// The next kept chunks, in order. The most recently written may be left out.
+    /// The next kept chunks, in order.
     fn kept_after(&self, after: Option<ChunkId>, limit: usize) -> Vec<(ChunkId, Kept)>;
 
     /// Whether so little space is left that new content should be declined.

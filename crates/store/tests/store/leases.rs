@@ -76,3 +76,22 @@ fn kept_chunks_are_listed_in_the_order_of_their_ids() {
     assert_eq!(list(None, 3), ids[..3]);
     assert_eq!(list(Some(ids[1]), 9), ids[2..]);
 }
+
+/// A server that leaves a ring finds the chunks of unfinished uploads by this list.
+#[test]
+fn chunks_are_listed_before_they_are_indexed() {
+    let server = Server::new(Role::Primary);
+    let (id, bytes) = chunk(0, 10);
+    let ids = [1, 2, 3, 4].map(|project| ChunkId { project: ProjectId(project), ..id });
+    let write = |store: &keel_store::Store, id| store.write(Part::Depot, Write::Chunk(id, bytes.clone()));
+    let running = server.start();
+    [ids[0], ids[2]].into_iter().for_each(|id| write(&running.store, id));
+    drop(running);
+    let running = server.start();
+    [ids[1], ids[2], ids[3]].into_iter().for_each(|id| write(&running.store, id));
+    running.sync(Part::Depot);
+    let list =
+        |after, limit| Vec::from_iter(running.store.kept_after(after, limit).iter().map(|kept| kept.0));
+    assert_eq!(list(None, 3), ids[..3]);
+    assert_eq!(list(Some(ids[1]), 9), ids[2..]);
+}

@@ -5,10 +5,11 @@
 
 mod reclaim;
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::io::{self, Read, Seek};
 use std::mem;
+use std::ops::Bound::{Excluded, Unbounded};
 use std::path::PathBuf;
 use std::sync::Arc;
 
@@ -38,7 +39,7 @@ pub struct Kept {
     folder: PathBuf,
     device: Device,
     index: Index,
-    unindexed: Mutex<HashMap<ChunkId, Unindexed>>,
+    unindexed: Mutex<BTreeMap<ChunkId, Unindexed>>,
     lengths: Mutex<BTreeMap<u64, u64>>,
     readers: quick_cache::sync::Cache<u64, Arc<File>>,
     /// Keeps the removal of a damaged chunk from undoing the indexing of its replacement.
@@ -133,14 +134,19 @@ impl Kept {
         Some(keel_machine::Kept { size: self.size(id)?, lease: self.lease_of(id) })
     }
 
-    /// Only those that are indexed.
     pub fn list(&self, after: Option<ChunkId>, limit: usize) -> Vec<(ChunkId, keel_machine::Kept)> {
+        // The unindexed come first, so that a chunk which is indexed meanwhile is not missed.
+        let start = after.map_or(Unbounded, Excluded);
+        let recent =
+            Vec::from_iter(self.unindexed.lock().range((start, Unbounded)).take(limit).map(|(id, _)| *id));
         let places = self.index.after::<Key, Place>(Table::Chunks, after.as_ref().map(key));
         let describe = |((project, hash), place): (Key, Place)| {
             let id = ChunkId { project: ProjectId(u128::from_be_bytes(project)), hash };
             (id, keel_machine::Kept { size: place.size.into(), lease: self.lease_of(&id) })
         };
-        places.filter(|(_, place)| self.exists(*place)).take(limit).map(describe).collect()
+        let indexed = places.filter(|(_, place)| self.exists(*place)).take(limit).map(describe);
+        let recent = recent.into_iter().filter_map(|id| Some((id, self.describe(&id)?)));
+        BTreeMap::from_iter(indexed.chain(recent)).into_iter().take(limit).collect()
     }
 
     /// It is durable after the index's next sync.
