@@ -19,7 +19,7 @@ const BURST_MS: u64 = 500;
 /// How long after its last offence a peer is throttled. A throttled member can still vote in a quiet ring.
 const THROTTLE: Duration = Duration::from_secs(10);
 
-/// A second, from one server. A ring with more than f liars can make honest servers disagree on what is valid, a
+/// Offences a second, by one server. A ring with more than f liars can make honest servers disagree on what is valid, a
 /// few times a second. That must not slow those servers in their other rings.
 const TOLERATED_OFFENCES: u64 = 100;
 
@@ -32,7 +32,7 @@ const KNOWN_KEYS: usize = 16 * 1024;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Account {
     Server(ServerId),
-    /// A user who is enrolled, or has a right in a project. It pays for every connection that shows its pass.
+    /// An administrator, an enrolled user, or a user with a right in a project. It pays for every connection that shows its pass.
     /// A connection that several users share is charged to the first.
     User(PublicKey),
     /// The cheap messages of connections that have cost little so far. A user's introduction therefore does not
