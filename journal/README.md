@@ -14,7 +14,7 @@ the day it was written, and [docs/benchmarks.md](../docs/benchmarks.md) has the 
 - [Restarting and moving under load](restarting-and-moving-under-load.md): what users feel of it
 - [Splitting a ring](splitting-a-ring.md): a handover with two successors
 - [Importing from the catalog](importing-from-the-catalog.md): how a ring learns of a project
-- [Giving up a key, and what a stolen ring can reach](giving-up-a-key.md): one ring's trouble stays in that ring
+- [Giving up a key, and what a stolen ring can reach](giving-up-a-key.md): a lost vote reaches every ring, and a ring's word only that ring
 - [Judging a ring by its certificates](judging-a-ring.md): `status`, `recover`, and jobs that end
 - [Changing a whole project](changing-a-whole-project.md): settings, removal and new owners, when it spans rings
 - [Keys that are stolen later](keys-that-are-stolen-later.md): past members and retired administrators

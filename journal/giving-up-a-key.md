@@ -1,6 +1,6 @@
 # Giving up a key, and what a stolen ring can reach
 
-**Decided.** A server retires a voting key ring by ring, and only on a lost vote of that ring (`ring/src/keyring.rs`,
+**Decided.** A server that is shown its own lost vote erases all its voting keys. Nothing that a ring says makes it erase any (`ring/src/keyring.rs`,
 `ring/src/seat/rejoin.rs`). A key is offered with a proof of possession (`proof/src/possession.rs`). A handover keeps its ring's
 range, and a split carries the administrators' order (`proof/src/lineage.rs`). The options below were reasoned about, and only
 the chosen ones built. Nothing here was timed.
@@ -15,17 +15,38 @@ epoch named a key that it did not have, which 2f+1 keys of that ring can arrange
 | option | verdict |
 |---|---|
 | A key for each ring | One signature could no longer cover all rings' votes, and a slow signer would cost throughput. |
-| One key, given up everywhere, with the check mended | The next mistake of this kind would again stop the cluster. |
 | The ring that lost a vote moves to a new key, and the others never do | The old key is never erased, and the server signs twice for good. |
-| As that, but the others change too, and vote meanwhile | Chosen. The signer takes turns between two keys only until the last ring has changed. |
+| As that, but the others change too, and vote meanwhile | Built first, and taken out after review. |
+| The member's own lost vote erases every key, and a ring's word erases none | Chosen. |
 
-**What it costs in safety.** All rings share one log, so a vote lost in one ring means that the whole log was rolled back. Before,
-that also protected a ring in which no reachable member could show a lost vote. Now the member votes in that ring until its new
-key is admitted, and for that time it counts as one of the f faults. Every ring votes each second, so a real rollback usually
-shows in all of them.
+**Why retiring a key ring by ring was wrong.** All rings share one log, so a vote lost in one ring means that the whole log was rolled
+back. The member knew that, and still voted in rings where it might have forgotten votes that nobody could show. It also reported its
+key in those rings, so a recovery counted it among the signers that remember. We had treated two events as one, and they differ in who
+can cause them:
 
-Only the member's own signature starts the change in other rings. A forged epoch makes it offer a new key in that ring alone.
-Otherwise a stolen ring could force epoch after epoch elsewhere, and run up the member's wait between keys.
+| event | who can cause it | what the server does |
+|---|---|---|
+| An epoch names a key that the server lacks | 2f+1 keys of that ring | It offers that ring another key. The other rings are not affected. |
+| The server sees its own signature on a vote that its log lacks | A rollback, or a thief of this server's key | It erases every key, drops the statements that wait to be signed, and asks each ring to admit a new key. |
+
+A thief of the server's key gains nothing from the second event. The key is in one record with the catalog's key, so the thief can already
+sign as that server in every ring, and the forged proof ends that for good. A ring without the key would need the server to sign a vote
+and then fail to account for it. We went through the ways in which an intact log can fail to:
+
+| way | now |
+|---|---|
+| The vote is in the parent ring's log | Only a vote of the same ring counts. This was the first mistake. |
+| A recovery lowered a fenced member's lock below its last commit vote | A log that holds the fence holds every vote of that epoch, so none counts as lost. Shown by a test. |
+| An offshoot's checkpoint comes from a fork of the epochs, so its log does not replay | Such a state is not stored. Found by reading, and not tested. |
+| The server's `founding.keel` does not list the ring, so its log is not replayed | The file is written before the ring is opened. If that write failed, the votes really are lost. |
+
+**The price.** A further mistake of this kind would stop the member in every ring, and not in one. We accept that, because a stop costs
+time and a forgotten vote can cost an answer. A recovery can now use members that have no key, and the simulator checks in its storms
+that an intact member keeps its key.
+
+**One new key for each run.** A member that comes back with a key from an earlier epoch makes a new one, since the same backup could be
+restored again. A stolen ring could repeat that every second, by naming the offered key and then dropping it, and each time the member would
+withdraw the key that it had offered to its other rings. So only a key that came from the log is replaced.
 
 ## Proof of possession
 

@@ -1,8 +1,12 @@
 //! A server's voting keys, and which of them it may sign with in each ring.
 //!
-//! As a rule one key serves every ring but the catalog, so that one signature covers the votes of all rings. A ring
-//! whose log has lost a vote *retires* that key and is offered a new one. The other rings go on voting with the old
-//! key until they too have changed to the new one, and then the old key is erased.
+//! As a rule one key serves every ring but the catalog, so that one signature covers the votes of all rings. Two events
+//! change that key, and they differ in who can cause them:
+//!
+//! - A ring names a key that the server lacks. 2f+1 members of that ring can arrange this, so only that ring is offered
+//!   another key, and the other rings keep theirs.
+//! - The server is shown its own signature on a vote that its log lacks. Nobody else can make that signature. All rings
+//!   share the log, so any of them may have lost votes, and the server erases every key that it has.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -12,25 +16,20 @@ use keel_proof::{Hash, Lineage, PublicKey, RingId, SecretKey, ServerId, VotingKe
 use crate::catalog_key::CatalogKey;
 
 pub(crate) struct Keyring {
-    /// Oldest first, and never empty. The last is the key that we offer, and no ring has retired it.
-    keys: Vec<RingKey>,
+    /// Oldest first, and never empty. The last is the key that we offer.
+    keys: Vec<SecretKey>,
+    /// False once a key has been made since the process started.
+    newest_is_from_log: bool,
     pub catalog: CatalogKey,
     /// The key that each ring's newest epoch names for this server.
     named: BTreeMap<RingId, PublicKey>,
 }
 
-struct RingKey {
-    secret: SecretKey,
-    retired_in: BTreeSet<RingId>,
-    /// A key that was made since the process started cannot have signed a vote that the log lost before.
-    is_from_log: bool,
-}
-
 /// The keys as the vote log holds them.
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(crate) struct Seeds {
-    /// Oldest first, each with the rings that have retired it.
-    older: Vec<([u8; 32], BTreeSet<RingId>)>,
+    /// Oldest first.
+    older: Vec<[u8; 32]>,
     newest: [u8; 32],
     catalog: [u8; 32],
 }
@@ -47,20 +46,15 @@ impl Seeds {
     }
 
     pub fn keys(&self) -> Vec<SecretKey> {
-        let older = self.older.iter().map(|(seed, _)| *seed);
-        older.chain([self.newest, self.catalog]).map(SecretKey::from_seed).collect()
+        self.older.iter().copied().chain([self.newest, self.catalog]).map(SecretKey::from_seed).collect()
     }
 }
 
 impl Keyring {
     pub fn new(Seeds { older, newest, catalog }: Seeds) -> Self {
-        let key = |(seed, retired_in)| RingKey {
-            secret: SecretKey::from_seed(seed),
-            retired_in,
-            is_from_log: true,
-        };
         Self {
-            keys: older.into_iter().chain([(newest, BTreeSet::new())]).map(key).collect(),
+            keys: older.into_iter().chain([newest]).map(SecretKey::from_seed).collect(),
+            newest_is_from_log: true,
             catalog: CatalogKey::new(SecretKey::from_seed(catalog)),
             named: BTreeMap::new(),
         }
@@ -69,14 +63,14 @@ impl Keyring {
     pub fn seeds(&self) -> Seeds {
         let older = &self.keys[..self.keys.len() - 1];
         Seeds {
-            older: older.iter().map(|key| (key.secret.seed(), key.retired_in.clone())).collect(),
+            older: older.iter().map(SecretKey::seed).collect(),
             newest: self.newest().seed(),
             catalog: self.catalog.current().seed(),
         }
     }
 
     pub fn newest(&self) -> &SecretKey {
-        &self.keys.last().expect("the newest key is never erased").secret
+        self.keys.last().expect("the newest key is never erased")
     }
 
     /// The key that we would bring to a later epoch of this ring.
@@ -92,50 +86,30 @@ impl Keyring {
         };
     }
 
-    /// The key to sign with in this ring's newest epoch, if we have it and the ring has not retired it.
+    /// The key to sign with in this ring's newest epoch, if we have it.
     pub fn key_in(&self, ring: RingId) -> Option<&SecretKey> {
         self.usable_in(ring, *self.named.get(&ring)?)
     }
 
     pub fn usable_in(&self, ring: RingId, public: PublicKey) -> Option<&SecretKey> {
-        let unretired = self.keys.iter().filter(|key| !key.retired_in.contains(&ring)).map(|key| &key.secret);
         let of_catalog = (ring == RingId::CATALOG).then(|| self.catalog.current());
-        unretired.chain(of_catalog).find(|key| key.public() == public)
+        self.keys.iter().chain(of_catalog).find(|key| key.public() == public)
     }
 
-    /// Whether this ring should change to our newest key: we lack the key that it names, or some ring has retired it.
-    pub fn needs_change(&self, ring: RingId) -> bool {
-        self.key_in(ring).is_none_or(|used| {
-            self.keys.iter().any(|key| key.secret.public() == used.public() && !key.retired_in.is_empty())
-        })
-    }
-
-    /// This ring's log has lost a vote, so no key that came from the log may sign in this ring again.
-    pub fn retire_in(&mut self, ring: RingId, entropy: Hash) {
-        for key in self.keys.iter_mut().filter(|key| key.is_from_log) {
-            key.retired_in.insert(ring);
-        }
-        if self.keys.last().is_some_and(|newest| newest.is_from_log) {
-            self.add_key(entropy);
-        }
-        if ring == RingId::CATALOG {
-            self.replace_catalog_key(entropy);
-        }
+    pub fn newest_is_from_log(&self) -> bool {
+        self.newest_is_from_log
     }
 
     /// Makes a new key to offer. The rings that name an older key are not affected.
     pub fn add_key(&mut self, entropy: Hash) {
-        let secret = derive("voting", &(entropy, self.newest().public()));
-        self.keys.push(RingKey { secret, retired_in: BTreeSet::new(), is_from_log: false });
+        self.keys.push(derive("voting", &(entropy, self.newest().public())));
+        self.newest_is_from_log = false;
     }
 
-    /// For a server that has left its last ring.
+    /// Erases every key, the catalog's too, and makes new ones.
     pub fn replace_all(&mut self, entropy: Hash) {
         self.add_key(entropy);
-        self.replace_catalog_key(entropy);
-    }
-
-    fn replace_catalog_key(&mut self, entropy: Hash) {
+        self.keys.drain(..self.keys.len() - 1);
         self.catalog = CatalogKey::new(derive("catalog", &(entropy, self.catalog.current().public())));
     }
 
@@ -145,7 +119,7 @@ impl Keyring {
         if before > 1 {
             let in_use = self.named.keys().filter_map(|ring| self.key_in(*ring)).chain([self.newest()]);
             let in_use = BTreeSet::from_iter(in_use.map(SecretKey::public));
-            self.keys.retain(|key| in_use.contains(&key.secret.public()));
+            self.keys.retain(|key| in_use.contains(&key.public()));
         }
         self.keys.len() < before
     }

@@ -98,7 +98,7 @@ mod tests {
             *first_record(&VotingKeys { rings, catalog }),
             *encode(&(0u8, 0u32, [7u8; 32], [8u8; 32]))
         );
-        let with_an_older = encode(&(0u8, vec![([6u8; 32], vec![9u64])], [7u8; 32], [8u8; 32]));
+        let with_an_older = encode(&(0u8, vec![[6u8; 32]], [7u8; 32], [8u8; 32]));
         assert_eq!(Vec::from_iter(keys_in(&with_an_older).iter().map(|key| key.seed()[0])), [6, 7, 8]);
 
         // Each kind, with every field zero.

@@ -86,6 +86,16 @@ impl Sealer {
         self.key_sync = self.sync_soon();
     }
 
+    /// A statement that waits for a sync or for the signer may contradict a vote that the log has lost.
+    pub fn drop_pledges_of_erased_keys(&mut self) {
+        let is_held =
+            |pledge: &Pledge| self.keys.usable_in(pledge.statement.ring, pledge.key.public()).is_some();
+        self.unsynced.retain(|(_, pledge)| is_held(pledge));
+        self.ready.retain(is_held);
+        self.ready_in_catalog.retain(is_held);
+        self.signing.iter_mut().for_each(|signing| signing.retain(|(pledge, _)| is_held(pledge)));
+    }
+
     /// Until then a crash would lose the key, so no ring may be asked to seat it.
     pub fn key_is_synced(&self) -> bool {
         self.is_synced(self.key_sync)
@@ -192,5 +202,40 @@ impl Sealer {
 
     fn seal_due(&self) -> Option<Instant> {
         (self.signing.is_none() && !self.ready.is_empty()).then_some(self.next_seal)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use keel_proof::{Claim, ClusterId, Epoch, Hash, View};
+
+    use super::*;
+    use crate::keyring::Seeds;
+
+    #[test]
+    fn no_statement_that_waits_is_signed_once_its_key_is_erased() {
+        let mut sealer = Sealer::new(Keyring::new(Seeds::fresh(Hash::default())));
+        let claim = Claim::ViewChange { view: View(1), lock: None };
+        let statement =
+            Statement { cluster: ClusterId(Hash::default()), ring: RingId(1), epoch: Epoch(0), claim };
+        let (now, key, mut out) = (Instant::default(), sealer.keys.newest().clone(), Vec::new());
+        let pledge = || Pledge {
+            statement: statement.clone(),
+            audience: Audience::Members,
+            since: now,
+            key: key.clone(),
+        };
+        sealer.ready.push(pledge());
+        sealer.poll(now, Duration::ZERO, &mut out);
+        let Some(Action::Sign(_, root)) = out.pop() else { panic!("it asks for a signature") };
+        sealer.ready.push(pledge());
+        sealer.unsynced.push_back((Ticket(1), pledge()));
+
+        sealer.keys.replace_all(Hash::default());
+        sealer.drop_pledges_of_erased_keys();
+        assert!(sealer.signed(key.sign(&root)).is_empty());
+        sealer.synced(Ticket(1));
+        sealer.poll(now, Duration::ZERO, &mut out);
+        assert!(out.is_empty());
     }
 }

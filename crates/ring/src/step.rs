@@ -94,6 +94,7 @@ impl Step<'_> {
     pub fn change_keys(&mut self, change: impl FnOnce(&mut Keyring, Hash)) {
         change(&mut self.sealer.keys, self.context.entropy);
         self.sealer.keys.drop_unused();
+        self.sealer.drop_pledges_of_erased_keys();
         self.erase_old_keys();
         self.sealer.sync_key();
     }

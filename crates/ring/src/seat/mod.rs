@@ -148,7 +148,10 @@ impl Seat {
             ToMember::ViewChange { signed, lock } => {
                 let view = signed.view;
                 self.agree(step, |pbft, ctx| pbft.on_view_change(ctx, from, signed, lock))?;
-                self.pace(step, |pacemaker, ctx| pacemaker.on_member_entered(ctx, from, view));
+                // The new view's base may be a handover's certificate, and the next epoch has views of its own.
+                if epoch == self.pbft.committee().epoch {
+                    self.pace(step, |pacemaker, ctx| pacemaker.on_member_entered(ctx, from, view));
+                }
             }
             ToMember::NewView(new_view) => {
                 if self.agree(step, |pbft, ctx| pbft.on_new_view(ctx, from, new_view))? {

@@ -3,9 +3,10 @@
 //! - R1. It replays its log, and then asks the others where the ring stands. It neither votes nor answers
 //!   until all have replied, or 2f after a short grace, and it has caught up with what they showed.
 //! - R2. If they show a signature that it made in this ring, beyond what its log held, the disk was rolled back. It
-//!   then retires its voting key in this ring, and in no other: see [`crate::keyring`].
-//! - R3. A member whose key is not the ring's does not vote. It asks for a new epoch with its new key.
-//!   So does a member whose key another ring has retired, but that member votes meanwhile.
+//!   then erases its voting keys, and signs nothing in any ring until that ring has admitted a new key.
+//! - R3. A member whose key is not the ring's does not vote. It asks that ring for a new epoch with its newest key.
+//!
+//! [`crate::keyring`] says why R2 reaches every ring, and R3 only one.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -91,6 +92,8 @@ impl Rejoin {
         let Some(HighWater { promise, lock }) = self.high_water else { return false };
         match claim {
             _ if epoch != promise.epoch => epoch < promise.epoch,
+            // The fence was logged after every vote of its epoch, and a recovery may since have lowered the lock.
+            _ if promise.fenced => true,
             Claim::Vote(Phase::Prepare, ballot) => Some(ballot.position) <= promise.prepared,
             Claim::Vote(Phase::Commit, ballot) => Some(ballot.position) <= lock,
             Claim::ViewChange { view, .. } => view <= promise.view,
@@ -193,7 +196,7 @@ impl Seat {
             self.resume(step);
         }
         let is_due = self.is_in_touch() && self.rejoin.next_try <= step.instant();
-        if is_due && step.sealer.keys.needs_change(self.ring()) {
+        if is_due && !self.holds_the_rings_key(step) {
             self.rejoin.next_try = step.instant() + EPOCH_REPEAT;
             if self.is_member() { self.ask_for_new_key(step) } else { self.ask_to_join(step) }
         }
@@ -255,7 +258,7 @@ impl Seat {
             !self.rejoin.remembers(epoch, claim) && self.is_ours(step, epoch, claim, seal)
         }) {
             step.rare(self.ring(), "found its disk rolled back");
-            step.change_keys(|keys, entropy| keys.retire_in(self.ring(), entropy));
+            step.change_keys(Keyring::replace_all);
         }
     }
 
@@ -275,7 +278,9 @@ impl Seat {
         if !self.rejoin.is_done() || self.catch_up.is_copying() {
             return;
         }
-        if self.sat_under_this_key(step) {
+        // A key from a backup may come back again, without its later votes. A key that was made since the start cannot,
+        // and replacing that key would let one ring withdraw the offers that other rings are about to accept.
+        if step.sealer.keys.newest_is_from_log() && self.sat_under_this_key(step) {
             step.rare(self.ring(), "came back with a retired key");
             step.change_keys(Keyring::add_key);
         }

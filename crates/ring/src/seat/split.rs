@@ -75,7 +75,9 @@ impl Seat {
 
     /// Takes the state at the split, unless we have it or a later one, or want none.
     pub fn inherit(&mut self, step: &mut Step, snapshot: &Snapshot) -> bool {
-        let wanted = self.wants_a_seat() && self.chain.height() < snapshot.certificate.head.height;
+        // A checkpoint from a fork of the epochs would not fit this seat's log at the next start.
+        let is_ours = !self.lineage.conflicts_with(&snapshot.lineage);
+        let wanted = is_ours && self.wants_a_seat() && self.chain.height() < snapshot.certificate.head.height;
         if wanted {
             self.jump_to(step, snapshot);
         }

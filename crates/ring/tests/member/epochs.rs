@@ -3,12 +3,12 @@
 use std::time::Duration;
 
 use keel_machine::{Event, Input};
-use keel_proof::{Certificate, Head, Member, Phase, ServerId, Succession, View};
+use keel_proof::{Certificate, Epoch, Head, Member, Phase, ServerId, Succession, View};
 use keel_ring::keys_in;
 use keel_wire::admin::{Activity, Stocktaking};
 use keel_wire::ring::{Progress, Standing, ToMember};
 
-use crate::peers::{RING, SPARE, key};
+use crate::peers::{RING, SPARE, key, rekey};
 use crate::stage::{MOMENT, Stage};
 
 /// Whether the spare asks for its seat, with a state of this age and this many versions incomplete.
@@ -109,4 +109,29 @@ fn a_repeated_fence_cannot_lower_a_lock_below_the_head_that_the_member_has_kept(
     stage.hear(0, ToMember::Inquire { nonce: Default::default() });
     let Some(ToMember::Standing(standing)) = stage.said().next_back() else { panic!("it answers") };
     assert_eq!(standing.lock.as_ref().unwrap().head, a2);
+}
+
+/// The last VIEW-CHANGE that a leader waits for carries a handover's certificate. Counted in the next epoch too, it would
+/// let f liars send the member into a view alone.
+#[test]
+fn a_view_change_that_ends_its_epoch_does_not_count_in_the_next() {
+    let mut stage = Stage::new(1);
+    let genesis = stage.peers.genesis.clone();
+    let last = stage.block_of(&genesis, 0, vec![rekey()]);
+    stage.propose(0, &last);
+    stage.complain(&[0, 2, 3], 1);
+    let certificate = Some(stage.peers.quorum(&[0, 2, 3], Phase::Commit, 0, &last));
+    for member in [0, 2] {
+        stage.hear(member, stage.peers.view_change(member, 1, certificate.clone()));
+    }
+    assert!(stage.noticed("entered a new epoch"));
+
+    stage.actions.clear();
+    let (epoch, certified) = (Epoch(1), last.height);
+    stage.pulse(
+        3,
+        Progress { ring: RING, epoch, view: View(1), certified, fit: true, busy: false, stocked: None },
+    );
+    stage.run_for(MOMENT);
+    assert!(stage.view_change().is_none());
 }

@@ -97,6 +97,35 @@ fn r2_signatures_that_the_log_accounts_for_and_forged_ones_prove_nothing() {
     assert!(stage.attestation().is_some());
 }
 
+/// A recovery has a fenced member fetch the head that it has chosen, which may be below the member's last commit vote.
+#[test]
+fn r2_a_lock_that_a_recovery_has_lowered_does_not_make_a_vote_look_lost() {
+    let mut stage = Stage::new(3);
+    let [a1, a2] = stage.chain(0);
+    stage.propose(0, &a1);
+    stage.propose(0, &a2);
+    stage.votes(&[0, 1], Prepare, 0, &a2);
+    let your_votes = Vec::from_iter(stage.vote(Commit, 0, &a2));
+    stage.instruct(stage.peers.fence());
+
+    // Damage to the blocks leaves the member holding no prepared head.
+    stage.log.retain(|record| !is_block(record));
+    stage.blocks_are_withheld = true;
+    stage.restart();
+    stage.send_order(stage.peers.fence(), stage.lock(0, &a1));
+    let before_checkpoint = stage.log.len();
+    stage.run_for(Duration::from_secs(11));
+    stage.log.drain(..before_checkpoint);
+    stage.restart();
+    stage.answer(&[0, 1, 2], Standing { your_votes, ..stage.standing() });
+    assert!(!stage.noticed(ROLLED_BACK));
+}
+
+/// A seat's record is a tag, a ring's number, and the record's kind.
+fn is_block(record: &[u8]) -> bool {
+    record[0] == 1 && record[9] == 0
+}
+
 #[test]
 fn r3_a_member_without_its_log_signs_nothing_and_asks_for_a_new_epoch() {
     let mut stage = Stage::new(3);

@@ -1,5 +1,5 @@
-//! A member gives up its voting key only when it is shown a vote that the same ring's log has lost, and only in
-//! that ring.
+//! A member gives up its voting keys only when a ring shows it a vote that the same ring's log has lost. It then gives
+//! them up in every ring.
 //!
 //! An offshoot's early epochs are its parent's, and a seat that was just opened remembers no vote. Two attacks show
 //! such a seat a vote from the parent, which any certificate gives away.
@@ -184,30 +184,57 @@ fn has_first_key(sim: &Sim, ring: RingId, server: ServerId) -> bool {
     sim.committee(ring).member(server).unwrap().voting == key("voting", server.0).public()
 }
 
-/// A member comes back from a backup. One of its two rings shows it a lost vote, and the other needs its votes.
+/// A member comes back from a backup, and has lost votes in two rings. One ring shows it that. In the other, nobody can.
 #[test]
-fn a_key_that_one_ring_retires_still_votes_in_the_others_until_they_have_a_new_one() {
+fn a_member_that_one_ring_shows_a_lost_vote_signs_nothing_more_under_its_old_key_in_any_ring() {
     let mut sim = Sim::new(1, Shape { projects: 2, ..Shape::tolerating(1) }, Detail::Faults);
-    let (restored, absent, other) = (ServerId(2), ServerId(3), RingId(2));
-    let in_other = move |message: &Message| matches!(message, Message::Ring(ToRing::Member { ring, .. }) if *ring == other);
+    let (restored, other) = (ServerId(2), RingId(2));
     assert!(save_in(&mut sim, 0, "a").is_some() && save_in(&mut sim, 1, "a").is_some());
 
-    // The member casts no vote in the other ring after its backup, and so loses none there.
-    sim.lose(move |from, to, message| in_other(message) && [from, to].contains(&Node::Server(restored)));
+    // The member prepares heads in the other ring, and none of those votes arrives.
+    sim.lose(move |from, to, message| match message {
+        Message::Ring(ToRing::Member { ring, message, .. }) if *ring == other => {
+            from == Node::Server(restored)
+                || to == Node::Server(restored) && matches!(message, ToMember::Vote(_))
+        }
+        _ => false,
+    });
     sim.run_for(secs(1));
     let backup = sim.back_up(restored);
     sim.run_for(secs(2));
-    assert!(save_in(&mut sim, 0, "b").is_some());
+    assert!(save_in(&mut sim, 0, "b").is_some() && save_in(&mut sim, 1, "b").is_some());
     sim.roll_back(&backup);
     sim.reconnect();
-    sim.lose(move |from, to, message| in_other(message) && [from, to].contains(&Node::Server(absent)));
-    sim.start(restored);
 
-    assert!(sim.run_until(JOB, |sim| !has_first_key(sim, RING, restored)));
+    // Until the member is admitted again, it is one absent member in each ring.
+    let votes = Rc::new(RefCell::new(0));
+    let counted = Rc::clone(&votes);
+    sim.lose(move |from, _, message| match message {
+        Message::Ring(ToRing::Member { message, .. }) if from == Node::Server(restored) => {
+            *counted.borrow_mut() += usize::from(matches!(message, ToMember::Vote(_)));
+            matches!(message, ToMember::Forward { .. })
+        }
+        _ => false,
+    });
+    sim.start(restored);
+    assert!(sim.run_until(JOB, |sim| sim.rare.contains_key("found its disk rolled back")));
+    votes.take();
+    sim.run_for(secs(5));
     assert!(save_in(&mut sim, 0, "c").is_some() && save_in(&mut sim, 1, "c").is_some());
+    assert_eq!(votes.take(), 0);
+    let survey = sim.operate(async |operator| operator.survey().await);
+    let survey = sim.finish(&survey, JOB).unwrap();
+    assert!(
+        survey.rings.values().all(|ring| ring.keyless(&[]) == [restored]),
+        "a recovery would trust its memory"
+    );
+
+    sim.reconnect();
     // Time for two checkpoints, which remove the old key's record.
     sim.run_for(secs(25));
-    assert!(!has_first_key(&sim, other, restored) && !sim.has_on_disk(restored, &key("voting", restored.0)));
-    assert!(save_in(&mut sim, 1, "d").is_some());
+    assert!(!has_first_key(&sim, RING, restored) && !has_first_key(&sim, other, restored));
+    assert!(!sim.has_on_disk(restored, &key("voting", restored.0)));
+    sim.kill(ServerId(3));
+    assert!(save_in(&mut sim, 0, "d").is_some() && save_in(&mut sim, 1, "d").is_some());
     assert_eq!(sim.check(), Ok(()));
 }

@@ -225,7 +225,9 @@ fn a_recovery_takes_the_data_of_members_that_have_their_logs_and_no_keys() {
     backups.iter().for_each(|backup| sim.roll_back(backup));
     restored.iter().for_each(|server| sim.start(*server));
     sim.run_for(secs(5));
-    assert_eq!(sim.rare["found its disk rolled back"], 4);
+    assert_eq!(sim.rare["found its disk rolled back"], 2);
+    let survey = sim.operate(async |operator| operator.survey().await);
+    assert!(sim.finish(&survey, JOB).unwrap().rings.values().all(|ring| ring.keyless(&[]) == restored));
     lost.iter().for_each(|server| sim.cut_power(*server));
 
     assert_eq!(recover(&mut sim, &lost).unwrap().len(), 2);

@@ -1,5 +1,7 @@
 //! A thief has 2f+1 voting keys of one ring. That ring has no guarantees, and every other ring keeps all of its own.
 
+use std::cell::Cell;
+use std::rc::Rc;
 use std::sync::Arc;
 
 use keel_client::core::Recency;
@@ -60,6 +62,25 @@ fn order_split(sim: &Sim, of: &Committee) -> Option<Box<Mandate>> {
     Some(mandate(sim, Command::Split(split)))
 }
 
+/// Has server 0 show the victim a handover of the stolen ring.
+fn show(sim: &mut Sim, victim: ServerId, handover: Succession) {
+    let epoch = handover.last_head().epoch.next();
+    let standing = Standing {
+        nonce: Hash::default(),
+        successions: vec![handover],
+        certificate: None,
+        lock: None,
+        your_votes: Vec::new(),
+        your_view_change: None,
+    };
+    let message = ToMember::Standing(Box::new(standing));
+    sim.forge(
+        ServerId(0),
+        Node::Server(victim),
+        Message::Ring(ToRing::Member { ring: STOLEN, epoch, message }),
+    );
+}
+
 #[test]
 fn a_handover_cannot_claim_another_rings_range() {
     let (mut sim, stolen) = cluster();
@@ -109,22 +130,42 @@ fn no_handover_of_one_ring_stops_its_members_in_another() {
         let (mut sim, stolen) = cluster();
         let (mut next, mut height) = (stolen.successor(View(0)), Height(1 << 20));
         change(&mut next, &mut height);
-        let standing = Standing {
-            nonce: Hash::default(),
-            successions: vec![forge(&stolen, height, &[next], None)],
-            certificate: None,
-            lock: None,
-            your_votes: Vec::new(),
-            your_view_change: None,
-        };
-        let message = ToMember::Standing(Box::new(standing));
-        let message = Message::Ring(ToRing::Member { ring: STOLEN, epoch: Epoch(1), message });
-        for victim in 1..4 {
-            sim.forge(ServerId(0), Node::Server(ServerId(victim)), message.clone());
-        }
+        let handover = forge(&stolen, height, &[next], None);
+        (1..4).for_each(|victim| show(&mut sim, ServerId(victim), handover.clone()));
         sim.run_for(secs(30));
         assert!(sim.rare.contains_key("entered a new epoch"));
         assert_eq!(save(&mut sim, 0, 100), VersionNumber(2));
         assert_eq!(sim.committee(RING).epoch, Epoch(0));
     }
+}
+
+/// A member offers one key to all its rings. If the thief could have that key replaced at will, no other ring could
+/// admit the member.
+#[test]
+fn a_ring_cannot_make_its_member_withdraw_the_key_that_it_offers() {
+    let (mut sim, mut committee) = cluster();
+    let (victim, offered) = (ServerId(3), Rc::new(Cell::new(None)));
+    let heard = Rc::clone(&offered);
+    sim.lose(move |from, _, message| match message {
+        Message::Ring(ToRing::Member { ring: STOLEN, message, .. }) if from == Node::Server(victim) => {
+            if let ToMember::Forward { update, .. } = message
+                && let Op::Rekey { voting, .. } = update.entry.signed.request.op
+            {
+                heard.set(Some(voting.key));
+            }
+            true
+        }
+        _ => false,
+    });
+    let mut name_key = |voting: PublicKey| {
+        let mut next = committee.successor(View(0));
+        next.members.iter_mut().filter(|it| it.server == victim).for_each(|it| it.voting = voting);
+        show(&mut sim, victim, forge(&committee, Height(1), std::slice::from_ref(&next), None));
+        committee = next;
+        sim.run_for(secs(3));
+        offered.take()
+    };
+    let first = name_key(key("unknown", 0).public()).expect("it asks for a new key");
+    name_key(first);
+    assert_eq!(name_key(key("unknown", 1).public()), Some(first));
 }
