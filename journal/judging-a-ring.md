@@ -26,8 +26,12 @@ processes still failed. Its liar was the leader, which refused every request and
 members could not replace it. So a ring with an absent member is also sent a request that changes nothing. With no member absent, the
 honest ones can replace any leader, and no test is needed.
 
-The test request has a stranger's share, so an overloaded ring with an absent member can fail it. And a leader that serves the test
-alone passes it. The operator then names that leader as lost.
+The test request has a stranger's share, so an overloaded ring with an absent member could fail it, and `recover` would then offer to
+fence a healthy ring. A review showed that in the simulator. So a ring also passes if f+1 members say that it decided other requests
+meanwhile. A leader that serves only the test, or only its own requests, passes too. The operator then names that leader as lost.
+
+`replace`, `rebalance` and `split` wait for the new certificate as well, and send no test request. They used to count the members that said
+they could vote, so one liar could start a move in a stopped ring, which then stalled for 5 minutes.
 
 ## Members with data and no key
 

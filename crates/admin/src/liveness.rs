@@ -1,7 +1,8 @@
 //! Whether a ring is saving. A liar can say that it votes, so the only proof is a new certificate.
 //!
 //! That is not enough in a ring with absent members. There a lying leader may be needed for the quorum, so that the others
-//! cannot replace it, and it can certify empty heads for ever. Such a ring must also decide a test request.
+//! cannot replace it, and it can certify empty heads for ever. Such a ring must also decide a test request, or some
+//! other request meanwhile: the test has only a stranger's share, and an overloaded ring must not be taken for stopped.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -27,7 +28,7 @@ pub struct Watched {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Stoppage {
     NoNewHead,
-    /// It certifies heads, but gave a test request no outcome.
+    /// It certifies heads, but gave no outcome to a test request or to any other.
     NoOutcome,
 }
 
@@ -43,10 +44,29 @@ impl<L: Line> Operator<L> {
             (!is_decided.await).then_some(committee.ring)
         });
         let (mut watched, undecided) = join(self.await_new_heads(first, rings), join_all(tests)).await;
-        for ring in undecided.into_iter().flatten() {
-            watched.stopped.entry(ring).or_insert(Stoppage::NoOutcome);
+        let undecided = Vec::from_iter(undecided.into_iter().flatten());
+        if undecided.iter().any(|ring| !watched.stopped.contains_key(ring)) {
+            (watched.asked, watched.survey) = (self.line.now(), self.survey().await);
+        }
+        for ring in undecided {
+            let now = watched.survey.rings.get(&ring);
+            if !now.is_some_and(|now| now.has_decided_requests_since(&first.rings[&ring])) {
+                watched.stopped.entry(ring).or_insert(Stoppage::NoOutcome);
+            }
         }
         watched
+    }
+
+    /// A survey for planning handovers, which only a ring that certifies heads can make. It takes as long as the
+    /// slowest ring's next head, or [`STOPPED_AFTER`] if a ring has stopped.
+    pub async fn survey_and_watch(&self) -> Survey {
+        let first = self.survey().await;
+        let rings = Vec::from_iter(first.rings.keys().copied());
+        let Watched { mut survey, stopped, .. } = self.await_new_heads(&first, &rings).await;
+        for (id, ring) in &mut survey.rings {
+            ring.certifies = Some(!stopped.contains_key(id));
+        }
+        survey
     }
 
     async fn await_new_heads(&self, first: &Survey, rings: &[RingId]) -> Watched {

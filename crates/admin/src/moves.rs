@@ -153,7 +153,7 @@ impl<L: Line> Operator<L> {
             // Rings that an earlier run moved are announced too. One that has not begun would refuse all reads.
             for (id, ring) in survey.rings.iter().filter(|(_, ring)| ring.has_certified()) {
                 let (epoch, catalog) = (ring.committee().epoch, &survey.rings[&RingId::CATALOG]);
-                let open = reached || catalog.has_certified() && catalog.has_quorum(&[]);
+                let open = reached || catalog.has_certified() && catalog.has_quorum();
                 if open && announced.insert(*id, epoch) != Some(epoch) {
                     self.announce(ring).await?;
                 }
@@ -193,7 +193,7 @@ impl<L: Line> Operator<L> {
         // We may only have heard from servers that are behind.
         let Some(mandate) = &goal.mandate else { return Ok(false) };
         let applies = mandate.seating().is_some_and(|it| it.applies_to(ring.committee(), self.line.now()));
-        if !applies && ring.has_quorum(&[]) {
+        if !applies && ring.has_quorum() {
             return Err(Error::Overtaken(goal.ring));
         }
         // A former member that missed its own removal does not look idle, and needs the successions as well.

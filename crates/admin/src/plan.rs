@@ -51,7 +51,7 @@ impl<L: Line> Operator<L> {
         planner.spared.extend(survey.drained());
         for (&ring, surveyed) in &survey.rings {
             for leaver in surveyed.committee().members.iter().filter(|it| leavers.contains(&it.server)) {
-                if !surveyed.has_quorum(&[]) {
+                if !surveyed.has_quorum() {
                     return Err(Error::NoQuorum(ring));
                 }
                 planner.unseat(ring, leaver.server);
@@ -66,7 +66,7 @@ impl<L: Line> Operator<L> {
     /// and evens out each site. The servers in `barred` gain no seat.
     pub fn plan_rebalance(&self, survey: &Survey, barred: &[ServerId]) -> Vec<Move> {
         let mut planner = Planner::new(&self.directory, survey, barred);
-        planner.rings.retain(|ring, _| survey.rings[ring].has_quorum(&[]));
+        planner.rings.retain(|ring, _| survey.rings[ring].has_quorum());
         for ring in Vec::from_iter(planner.rings.keys().copied()) {
             planner.grow(ring, self.directory.rings[&ring.founded()].members.len());
             while planner.come_nearer(ring).is_some() {}

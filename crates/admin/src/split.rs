@@ -42,7 +42,7 @@ impl<L: Line> Operator<L> {
             refuse("one half would have no keys")
         } else if survey.rings.contains_key(&ring.offshoot(&committee.range)) {
             refuse("the new ring's number is taken")
-        } else if !surveyed.has_quorum(&[]) {
+        } else if !surveyed.has_quorum() {
             Err(Error::NoQuorum(ring))
         } else {
             Ok(Split { ring, range: committee.range.clone(), at, expires: self.line.now() + ORDER_LIFETIME })
@@ -55,7 +55,8 @@ impl<L: Line> Operator<L> {
         if limits.updates_a_second.is_some() {
             self.line.pause(WATCH).await;
         }
-        let (survey, millis) = (self.survey().await, self.line.now().since(began).as_millis() as u64);
+        let (survey, millis) =
+            (self.survey_and_watch().await, self.line.now().since(began).as_millis() as u64);
         let is_over = |(id, ring): &(&RingId, &RingSurvey)| {
             let updates = before.rings.get(id).map_or(0, |before| ring.updates_since(before));
             let busy = limits

@@ -28,6 +28,8 @@ pub struct RingSurvey {
     /// Of every server that reported on the ring, member or not.
     pub seats: BTreeMap<ServerId, Seat>,
     pub evidence: BTreeMap<ServerId, Verified<Evidence>>,
+    /// Whether the ring certified a new head while it was watched. `None` unless [`Operator::survey_and_watch`] made this.
+    pub(crate) certifies: Option<bool>,
 }
 
 #[derive(Clone)]
@@ -133,6 +135,7 @@ impl<L: Line> Operator<L> {
             evidence: evidence.map(|proof| (proof.culprit, proof)).collect(),
             seats: said().map(|(server, seat)| (server, Seat::new(verifier, &lineage, seat))).collect(),
             lineage,
+            certifies: None,
         }
     }
 }
@@ -202,6 +205,15 @@ impl RingSurvey {
         median(self.committee().servers().filter_map(grown))
     }
 
+    /// Whether f+1 members, and so an honest member, say that the ring has decided requests since an earlier survey.
+    pub(crate) fn has_decided_requests_since(&self, before: &Self) -> bool {
+        let updates = |survey: &Self, server| survey.seats.get(&server).map(|seat| seat.updates);
+        let has_grown = |server: &ServerId| {
+            updates(before, *server).zip(updates(self, *server)).is_some_and(|(then, now)| then < now)
+        };
+        self.committee().servers().filter(has_grown).count() > self.committee().faults()
+    }
+
     /// The members that answered and still have the log that goes with their key, but for those in `lost`.
     pub fn survivors(&self, lost: &[ServerId]) -> Vec<ServerId> {
         let members = self.committee().members.iter().filter(|member| !lost.contains(&member.server));
@@ -221,10 +233,10 @@ impl RingSurvey {
         others.filter(has_data).collect()
     }
 
-    /// Whether 2f+1 members outside `lost` say that they can vote. Only [`Operator::watch`] shows that they do.
-    pub fn has_quorum(&self, lost: &[ServerId]) -> bool {
-        let unfenced = self.survivors(lost).into_iter().filter(|server| !self.is(*server, Activity::Fenced));
-        unfenced.count() >= self.committee().quorum()
+    /// Goes by a new certificate if the ring was watched, and otherwise by whether 2f+1 members say that they can vote.
+    pub(crate) fn has_quorum(&self) -> bool {
+        let unfenced = self.survivors(&[]).into_iter().filter(|server| !self.is(*server, Activity::Fenced));
+        self.certifies.unwrap_or(unfenced.count() >= self.committee().quorum())
     }
 
     /// Whether this server says that it is doing this, in the newest epoch.

@@ -117,6 +117,12 @@ fn status_health_and_metrics_follow_a_restart_and_an_outage() {
     }
     assert!(metrics.contains("keel_ring_voting{ring=\"1\"} 1"), "{metrics}");
 
+    // Only a leader resigns, and on a crowded machine a-1 may have been replaced for a while. It leads every fourth view.
+    eventually("a-1 leads", || {
+        let metrics = cluster.get("a-1", "/metrics");
+        let view = metrics.lines().find_map(|line| line.strip_prefix("keel_ring_view{ring=\"1\"} "));
+        view.is_some_and(|view| view.parse::<u64>().unwrap() % 4 == 0)
+    });
     assert!(cluster.stop("a-1", Signal::TERM));
     let log = fs::read_to_string(cluster.path("a-1/log")).unwrap();
     let said: Vec<Value> = log.lines().map(|line| serde_json::from_str(line).unwrap()).collect();

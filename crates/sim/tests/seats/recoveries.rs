@@ -3,12 +3,13 @@
 use std::cell::RefCell;
 use std::rc::Rc;
 use std::sync::{Arc, Mutex};
+use std::time::Duration;
 
 use keel_admin::{Authority, Error as JobError, Stoppage};
 use keel_adversary::Attack;
 use keel_client::Error;
 use keel_client::core::Recency;
-use keel_proof::{Command, Hash, Head, Order, Phase, RingId, ServerId, VersionNumber};
+use keel_proof::{Command, Hash, Head, Op, Order, Phase, RingId, ServerId, VersionNumber};
 use keel_sim::{Damage, Node, Sim, key};
 use keel_wire::Message;
 use keel_wire::admin::HeldRing;
@@ -134,6 +135,43 @@ fn a_ring_is_recovered_if_its_leader_certifies_only_empty_heads() {
     assert!(recover(&mut sim, &lost).unwrap().iter().any(|head| head.ring == RING));
     assert_eq!(save(&mut sim, 0, 100), number.next());
     audit(&mut sim, number.next());
+}
+
+/// A recovery cannot be undone, and may leave the ring smaller.
+#[test]
+fn a_ring_that_sheds_the_test_request_and_serves_its_users_is_not_recovered() {
+    let mut sim = cluster(1, [3]);
+    let lost = servers([3]);
+    save(&mut sim, 0, 100);
+    sim.cut_power(lost[0]);
+    sim.lose(|_, _, message| {
+        matches!(message, Message::Ring(ToRing::Submit { asker, update })
+            if asker.ring == RING && matches!(update.entry.signed.request.op, Op::Appoint(_)))
+    });
+    let job =
+        sim.operate(async move |operator| operator.plan_recovery(&operator.survey().await, &lost).await);
+    let mut plans = None;
+    keep_saving(&mut sim, &[100], |sim| {
+        plans = sim.finish(&job, Duration::ZERO);
+        plans.is_some()
+    });
+    assert!(plans.unwrap().is_empty());
+}
+
+#[test]
+fn no_handover_is_planned_for_a_ring_that_certifies_nothing_whatever_its_members_say() {
+    let mut sim = cluster(1, [3]);
+    let lost = servers([3]);
+    save(&mut sim, 0, 100);
+    sim.cut_power(lost[0]);
+    stop_voting_in_secret(&mut sim, ServerId(2));
+    let job = sim.operate(async move |operator| {
+        let survey = operator.survey_and_watch().await;
+        [operator.plan_replacement(&survey, &lost).err(), operator.plan_split(&survey, RING, None).err()]
+    });
+    assert!(
+        sim.finish(&job, JOB).unwrap().iter().all(|error| matches!(error, Some(JobError::NoQuorum(RING))))
+    );
 }
 
 /// The commit votes for the last heads reach only the liar, which hides from the operator's first survey.

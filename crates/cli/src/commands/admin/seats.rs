@@ -33,7 +33,7 @@ pub struct Rebalance {
 pub async fn replace(console: &Console, args: &Replace) -> Result<()> {
     let (leavers, mut unwilling) = (console.servers(&args.names)?, Vec::new());
     loop {
-        let mut survey = console.operator.survey().await;
+        let mut survey = console.operator.survey_and_watch().await;
         survey.voting.retain(|server, _| !unwilling.contains(server));
         let result = replace_by_plan(console, survey, &leavers).await;
         match result.as_ref().err().and_then(|error| error.downcast_ref()) {
@@ -70,7 +70,7 @@ async fn replace_by_plan(console: &Console, mut survey: Survey, leavers: &[Serve
 }
 
 pub async fn rebalance(console: &Console, args: &Rebalance) -> Result<()> {
-    let (barred, survey) = (console.servers(&args.except)?, console.operator.survey().await);
+    let (barred, survey) = (console.servers(&args.except)?, console.operator.survey_and_watch().await);
     let moves = console.operator.plan_rebalance(&survey, &barred);
     for name in joiners_among(console, &survey.drained(), &moves) {
         say!("{name} was drained, and gets seats again. `--except {name}` keeps it empty.");

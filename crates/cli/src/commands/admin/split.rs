@@ -51,7 +51,7 @@ pub async fn run(console: &Console, args: &Args) -> Result<()> {
 async fn plan(console: &Console, args: &Args) -> Result<Vec<Split>> {
     let operator = &console.operator;
     if let Some(ring) = args.ring {
-        return Ok(vec![operator.plan_split(&operator.survey().await, ring, None)?]);
+        return Ok(vec![operator.plan_split(&operator.survey_and_watch().await, ring, None)?]);
     }
     let Some(at) = &args.at else {
         let limits =
@@ -60,7 +60,7 @@ async fn plan(console: &Console, args: &Args) -> Result<Vec<Split>> {
     };
     let (project, path) = at.split_once('/').unwrap_or((at, ""));
     let key = Key::new(console.desk.user.client().project(project).await?.id, path);
-    let survey = operator.survey().await;
+    let survey = operator.survey_and_watch().await;
     let Some((ring, _)) = survey.rings.iter().find(|(_, ring)| ring.committee().range.contains(&key)) else {
         return usage(format!("no member of the ring that holds {at} answers; see `keel status`"));
     };

@@ -165,7 +165,7 @@ impl Judge<'_> {
                     format!("no head was certified in {STOPPED_AFTER:?}: nothing is being saved")
                 }
                 Stoppage::NoOutcome => format!(
-                    "a test request got no outcome in {STOPPED_AFTER:?}: its leader lies, or is overloaded"
+                    "no request got an outcome in {STOPPED_AFTER:?}, not even a test: its leader lies, or cannot be reached"
                 ),
             };
             let text = format!("{text}; see docs/runbook.md");
