@@ -39,13 +39,15 @@ impl Seat {
     pub(super) fn on_evidence(&mut self, step: &mut Step, evidence: Evidence) -> Result<(), Invalid> {
         if self.evidence.get(&evidence.culprit).is_none_or(|kept| kept.epoch < evidence.epoch) {
             let verified = step.context.verifier.evidence(&self.lineage, evidence.clone())?;
-            self.evidence.insert(evidence.culprit, verified);
-            step.out.push(Action::Notice(Notice::Misbehaved {
-                peer: Peer::Server(evidence.culprit),
-                why: Invalid::Malformed(
-                    "it signed two things that conflict; `keel admin evidence` has the proof",
-                ),
-            }));
+            // Blame counts against a server in all rings, and a stolen ring can make up epochs and keys for any server.
+            if self.evidence.insert(evidence.culprit, verified).is_none() {
+                step.out.push(Action::Notice(Notice::Misbehaved {
+                    peer: Peer::Server(evidence.culprit),
+                    why: Invalid::Malformed(
+                        "it signed two things that conflict; `keel admin evidence` has the proof",
+                    ),
+                }));
+            }
             step.rare(self.ring(), "kept evidence");
             step.log(self.ring(), SeatRecord::Evidence(Box::new(evidence.clone())));
             self.broadcast(step, ToMember::Evidence(Box::new(evidence)));

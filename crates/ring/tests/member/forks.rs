@@ -1,5 +1,6 @@
 //! Beyond the promise: members 0 and 1 both lie. They commit a head, and then begin a view without it.
 
+use keel_machine::{Action, Notice};
 use keel_proof::Phase::{Commit, Prepare};
 use keel_proof::{Certificate, Epoch, Head, Lineage, ServerId, Succession, Verifier, View};
 use keel_wire::ring::{Standing, ToMember, ToRing};
@@ -93,4 +94,8 @@ fn a_liar_is_convicted_again_in_a_later_epoch_and_only_once_in_each() {
         _ => None,
     });
     assert_eq!(Vec::from_iter(shown), [Epoch(0), Epoch(1)]);
+
+    // Or a stolen ring could have an honest server throttled in its other rings, by a run of made-up epochs.
+    let blamed = stage.actions.iter().filter(|it| matches!(it, Action::Notice(Notice::Misbehaved { .. })));
+    assert_eq!(blamed.count(), 1);
 }
