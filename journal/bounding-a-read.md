@@ -21,7 +21,8 @@ is passed over after four, at first for 50 ms.
 3. **Silence is shared** by all reads and rings of a client. A silent server still gets a probe at doubling intervals, but nobody waits for it.
 4. **A read that two servers kept waiting goes to members.** Any number of secondaries may be silent, but one of f+1 members answers. With waits that double there is no time to try them all.
 
-In the simulator, whose user fetches one chunk at a time, that download takes 6.4 s the first time and 2.2 s the second, of which 2.0 s are round trips.
+In the simulator, whose user fetches one chunk at a time, that download takes 6.4 s the first time and 2.2 s the second, of which 2.0 s are round trips. With real servers
+on a crowded machine, one `keel cat` took 5.0 s, and one of a small file 4.7 s: nearly all of it goes on finding the first server that answers.
 
 ## What bad caches cost now
 
@@ -39,6 +40,10 @@ Two rows of `cargo xtask sim caches` missed their bar of 200 ms at first. These 
 
 Our guess was that the reserve was too small, and it was wrong. Listing the slow reads showed two bursts. A spare that began to serve had earned no tokens for its own pulls.
 Servers are few, so they may start with some. And one lucky probe gave a slow follower all its readers back, a dozen of whom then needed the one token that was left.
+
+**One row now misses, in one seed of ten:** "1 of 4: Lie", in its time until followers are current. Its reads meet their bar. Twelve seconds after it had left the liar, the follower
+at the site without a member stood still once for about 180 ms, while the ring went on. That is about what it would cost to mend a push that overtook another. We did not confirm
+that, and all ten seeds passed before this change.
 
 ## The price
 
