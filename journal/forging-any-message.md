@@ -47,3 +47,8 @@ to the forger itself.
 
 We tuned the forger while we knew the bug, so one seed in ten overstates what it would do for a bug that we do not know. The test runs 64 seeds, and at that rate it
 would miss this bug after about one change in 700.
+
+## What else it found
+
+Nothing yet. With the fix in place, 4,300 storms of any faults, which also draw finite links and processors, and 1,000 storms of forgeries broke no promise.
+A storm has about 220 updates, so its links and processors change the order of events, and seldom fill.
