@@ -19,6 +19,8 @@ pub const CALL_RETENTION: Duration = Duration::from_secs(3600);
 pub struct Call {
     /// Of one author's calls on one file with the same token, at most one has an effect.
     pub token: Option<Hash>,
+    /// A second token, for calls that count as the same once one has succeeded. A cancellation does not spend it.
+    pub alias: Option<Hash>,
     pub action: Action,
 }
 
@@ -46,13 +48,14 @@ pub enum Action {
     BeginUpload {
         metadata: Metadata,
     },
-    /// Replaces any earlier part of that number.
+    /// Replaces any earlier part of that number. Only the upload's author may add to it or complete it.
     SavePart {
         upload: UploadId,
         number: u16,
         content: Content,
         metadata: Metadata,
     },
+    /// The upload's author or an owner may.
     AbortUpload(UploadId),
     /// As [`crate::Op::Configure`].
     Configure(Setting),
@@ -60,6 +63,10 @@ pub enum Action {
     Recall,
     /// Asks for the token's effect. If there is none yet, no later attempt will have one.
     Cancel,
+    /// Deletes the file, and is refused as outdated if the project has versioning, where that would make a marker.
+    DeleteUnversioned {
+        condition: Condition,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use crate::upload::Upload;
 use crate::{Time, Version, Versioning};
 
 const THIRTY_DAYS: u64 = 30 * 24 * 3600;
@@ -47,6 +48,8 @@ pub struct Ledger {
     pub live_bytes: u64,
     pub old_versions: u64,
     pub old_bytes: u64,
+    /// Unfinished uploads and their parts. Each takes room in the ring's state, even if it has no content.
+    pub upload_records: u64,
     /// When the project's turn in the ring's queue of sweeps comes, if it is in it.
     pub next_sweep: Option<Time>,
 }
@@ -113,12 +116,21 @@ impl Ledger {
         }
     }
 
-    pub fn add_part(&mut self, bytes: u64) {
+    /// For a part of this size, or with 0 for an upload that has just begun.
+    pub fn add_upload_record(&mut self, bytes: u64) {
+        self.upload_records += 1;
         self.live_bytes = self.live_bytes.saturating_add(bytes);
     }
 
-    pub fn remove_parts(&mut self, bytes: u64) {
+    pub fn remove_upload_record(&mut self, bytes: u64) {
+        self.upload_records = self.upload_records.saturating_sub(1);
         self.live_bytes = self.live_bytes.saturating_sub(bytes);
+    }
+
+    /// With its parts.
+    pub fn remove_upload(&mut self, upload: &Upload) {
+        self.upload_records = self.upload_records.saturating_sub(1 + u64::from(upload.parts));
+        self.live_bytes = self.live_bytes.saturating_sub(upload.bytes);
     }
 
     /// Counts in another ring's part of the same project.

@@ -26,6 +26,8 @@ pub struct Upload {
     pub metadata: Metadata,
     /// The sizes of its parts together.
     pub bytes: u64,
+    /// How many parts it has.
+    pub parts: u16,
 }
 
 /// One page of an upload's parts. Each part is a [`Version`] with the part's number.

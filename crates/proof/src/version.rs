@@ -44,6 +44,8 @@ pub struct StackInfo {
     pub undone: u32,
     /// Set in a restoration: the latest entry that a rollback makes, which stands for an old version.
     pub restores: Option<Restored>,
+    /// Set in an old version that was restored and then replaced again. Its age runs from that time.
+    pub replaced_again: Option<Time>,
 }
 
 /// The old version that is current again. Number 0 means that the file is absent again.
@@ -63,6 +65,7 @@ impl StackInfo {
                 .filter(|_| versioning == Versioning::Enabled),
             undone: previous.map_or(0, |previous| previous.stack.undone),
             restores: None,
+            replaced_again: None,
         }
     }
 }
@@ -121,6 +124,7 @@ impl Version {
             earlier_null: self.null_version(),
             undone: self.stack.undone.saturating_add(2),
             restores: Some(restored.unwrap_or_default()),
+            replaced_again: None,
         }
     }
 }

@@ -5,22 +5,25 @@
 use keel_proof::call::{Action, Call, Effect};
 use keel_proof::{Hash, Outcome, Refusal, Request, RequestId, Right, Versioning};
 
-use crate::execution::{Execution, Step};
+use crate::execution::{Execution, Step, require};
 use crate::files::Write;
 
 impl Execution {
     pub(crate) fn call(&mut self, id: RequestId, request: &Request, call: &Call) -> Step<Outcome> {
         self.authorize(request, Right::Write)?;
         // With the author and the file in it, nobody can spend another's token.
-        let name = call.token.map(|token| Hash::of("keel/call/1", &(request.author, &request.key, token)));
-        if let Some(name) = &name
-            && let Some(effect) = self.state.effect(name, self.time)?
-        {
-            return Ok(Outcome::Repeated(effect));
+        let name = |token: Hash| Hash::of("keel/call/1", &(request.author, &request.key, token));
+        let (token, alias) = (call.token.map(name), call.alias.map(name));
+        for name in alias.iter().chain(&token) {
+            if let Some(effect) = self.state.effect(name, self.time)? {
+                return Ok(Outcome::Repeated(effect));
+            }
         }
         let outcome = self.act(id, request, &call.action)?;
-        if let (Some(name), Outcome::Applied(effect)) = (&name, outcome) {
-            self.state.set_effect(name, self.time, effect)?;
+        if let Outcome::Applied(effect) = outcome {
+            for name in token.iter().chain(&alias.filter(|_| effect != Effect::Cancelled)) {
+                self.state.set_effect(name, self.time, effect)?;
+            }
         }
         Ok(outcome)
     }
@@ -40,6 +43,11 @@ impl Execution {
                     Write { even_if_absent, ..Write::delete(*condition) },
                 );
             }
+            Action::DeleteUnversioned { condition } => {
+                let versioning = self.ledger(request.key.project)?.settings.versioning;
+                require(versioning == Versioning::Never, Refusal::Outdated)?;
+                return self.write_for_call(id, request, Write::delete(*condition));
+            }
             Action::Erase(number) => match self.erase(request, *number)? {
                 Some(erased) => Effect::Erased { was_delete: erased.content.is_none() },
                 None => Effect::Nothing,
@@ -53,7 +61,7 @@ impl Execution {
                 Effect::PartSaved(self.time)
             }
             Action::AbortUpload(upload) => {
-                self.abort_upload(&request.key, *upload)?;
+                self.abort_upload(request, *upload)?;
                 Effect::UploadAborted
             }
             Action::Configure(setting) => {

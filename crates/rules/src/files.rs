@@ -33,7 +33,7 @@ impl Execution {
     /// Makes the file's next version.
     pub(crate) fn write(&mut self, id: RequestId, request: &Request, write: Write) -> Step<Outcome> {
         let (key, Write { condition, content, metadata, even_if_absent, completes }) = (&request.key, write);
-        let upload = completes.map(|upload| self.unfinished_upload(key, upload)).transpose()?;
+        let upload = completes.map(|upload| self.own_upload(request, upload)).transpose()?;
         let previous = self.state.latest(key)?;
         let (latest, live) = (number_of(previous.as_ref()), is_live(previous.as_ref()));
         let holds = match condition {

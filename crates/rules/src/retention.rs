@@ -18,6 +18,8 @@ pub(crate) struct Replacement<'a> {
     version: &'a Version,
     /// The version that was the latest, if it goes into the history.
     kept: Option<&'a Version>,
+    /// The old version that was current until now, if the latest was a restoration.
+    restored: Option<Version>,
     /// The old version that the limit by count now drops.
     surplus: Option<Version>,
     released_bytes: u64,
@@ -34,7 +36,7 @@ impl Execution {
     ) -> Step {
         let mut ledger = self.ledger(key.project)?;
         let replacement = self.plan_replacement(&mut ledger, key, previous, version)?;
-        completes.iter().for_each(|upload| ledger.remove_parts(upload.bytes));
+        completes.iter().for_each(|upload| ledger.remove_upload(upload));
         self.apply_replacements(key.project, ledger, [replacement])?;
         if let Some(upload) = completes {
             self.state.remove_upload(key, upload.id)?;
@@ -55,6 +57,10 @@ impl Execution {
         // A restoration is dropped, since the version that it stands for is in the history already.
         let replaced = previous.filter(|previous| !previous.is_restoration());
         let kept = replaced.filter(|_| keep_versions != Some(0));
+        let restored = match previous.and_then(|previous| previous.stack.restores) {
+            Some(restored) => self.state.old_version(key, restored.number)?,
+            None => None,
+        };
         let surplus = match keep_versions {
             Some(count) => self.state.oldest_version(key)?.filter(|old| version.distance_from(old) > count),
             None => None,
@@ -64,7 +70,7 @@ impl Execution {
         surplus.iter().for_each(|surplus| ledger.remove_old(surplus));
         let dropped = surplus.iter().chain(replaced.filter(|_| kept.is_none()));
         let released_bytes = dropped.map(Version::size).fold(0, u64::saturating_add);
-        Ok(Replacement { key, version, kept, surplus, released_bytes })
+        Ok(Replacement { key, version, kept, restored, surplus, released_bytes })
     }
 
     /// Applies all of the replacements that `ledger` counts, or none if together they exceed the quota.
@@ -75,8 +81,12 @@ impl Execution {
         replacements: impl IntoIterator<Item = Replacement<'a>>,
     ) -> Step {
         require_room(&self.ledger(project)?, &ledger)?;
-        for Replacement { key, version, kept, surplus, released_bytes } in replacements {
+        for Replacement { key, version, kept, restored, surplus, released_bytes } in replacements {
             self.state.add_version(key, kept, version)?;
+            if let Some(mut restored) = restored {
+                restored.stack.replaced_again = Some(self.time);
+                self.state.set_old_version(key, &restored)?;
+            }
             if let Some(surplus) = surplus {
                 self.state.remove_old_version(key, surplus.number)?;
             }

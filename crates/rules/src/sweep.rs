@@ -1,7 +1,8 @@
 //! Expiry. Each batch ends by looking at a few old versions of the project whose turn it is.
 //!
 //! A version's age runs from when it was replaced. That is taken to be the time of the next version that is
-//! still kept, which is never too early. So a version may outlive its limit, and never falls short of it.
+//! still kept, which is never too early. A version that was restored and replaced again has that later time noted in
+//! it. So a version may outlive its limit, and never falls short of it.
 
 use std::time::Duration;
 
@@ -90,7 +91,9 @@ impl Execution {
         version: &Version,
         replaced: Option<Time>,
     ) -> Result<bool, MissingNode> {
-        let is_past = |time: Time| settings.keep_for().is_some_and(|age| time + age <= self.time);
+        let not_before = version.stack.replaced_again.unwrap_or_default();
+        let is_past =
+            |time: Time| settings.keep_for().is_some_and(|age| time.max(not_before) + age <= self.time);
         if replaced.is_some_and(is_past) {
             return Ok(true);
         }

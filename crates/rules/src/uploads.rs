@@ -1,12 +1,21 @@
 //! Multipart uploads. An upload ends once: in an abort here, or in the save that completes it (see `files`).
 //! Until then its parts count against the project's quota.
+//!
+//! Only its author adds to an upload. The ring cannot check an ETag, so another writer could put other bytes under
+//! a part's ETag, and the author would then save them in their own name.
 
 use keel_proof::content::Content;
 use keel_proof::upload::{MOST_PARTS, Upload, UploadId};
-use keel_proof::{Key, Metadata, Refusal, Request, RequestId, Version, VersionNumber};
+use keel_proof::{Key, Ledger, Metadata, Refusal, Request, RequestId, Right, Version, VersionNumber};
 
 use crate::execution::{Execution, Step, require};
 use crate::retention::require_room;
+
+/// A quota allows one upload or part for this many of its bytes: more than a record with its path and metadata.
+const BYTES_PER_RECORD: u64 = 8 * 1024;
+
+/// Even the smallest quota allows this many.
+const LEAST_RECORDS: u64 = 1000;
 
 impl Execution {
     pub(crate) fn begin_upload(
@@ -18,28 +27,35 @@ impl Execution {
         let start = id.0.0.first_chunk().expect("a hash has eight bytes");
         let id = UploadId { begun: self.time, request: u64::from_be_bytes(*start) };
         require(self.state.upload(&request.key, id)?.is_none(), Refusal::Invalid)?;
-        let upload = Upload { id, author: request.author, metadata: metadata.clone(), bytes: 0 };
+        let before = self.ledger(request.key.project)?;
+        let mut ledger = before;
+        ledger.add_upload_record(0);
+        require_room_for_records(&before, &ledger)?;
+
+        let upload = Upload { id, author: request.author, metadata: metadata.clone(), bytes: 0, parts: 0 };
         self.state.set_upload(&request.key, &upload)?;
+        self.ledgers.insert(request.key.project, ledger);
         Ok(id)
     }
 
     pub(crate) fn save_part(
         &mut self,
         id: RequestId,
-        Request { key, author, .. }: &Request,
+        request @ Request { key, author, .. }: &Request,
         upload: UploadId,
         number: u16,
         content: Content,
         metadata: &Metadata,
     ) -> Step {
         require((1..=MOST_PARTS).contains(&number), Refusal::Invalid)?;
-        let mut upload = self.unfinished_upload(key, upload)?;
-        let replaced = self.state.part(key, upload.id, number)?.map_or(0, |part| part.size());
+        let mut upload = self.own_upload(request, upload)?;
+        let replaced = self.state.part(key, upload.id, number)?.map(|part| part.size());
         let before = self.ledger(key.project)?;
         let mut ledger = before;
-        ledger.remove_parts(replaced);
-        ledger.add_part(content.size);
+        replaced.into_iter().for_each(|bytes| ledger.remove_upload_record(bytes));
+        ledger.add_upload_record(content.size);
         require_room(&before, &ledger)?;
+        require_room_for_records(&before, &ledger)?;
 
         let part = Version {
             number: VersionNumber(number.into()),
@@ -50,6 +66,8 @@ impl Execution {
             metadata: metadata.clone(),
             stack: Default::default(),
         };
+        upload.parts += u16::from(replaced.is_none());
+        let replaced = replaced.unwrap_or(0);
         upload.bytes = upload.bytes.saturating_sub(replaced).saturating_add(content.size);
         self.state.set_part(key, upload.id, number, &part)?;
         self.state.set_upload(key, &upload)?;
@@ -58,16 +76,32 @@ impl Execution {
         Ok(())
     }
 
-    pub(crate) fn abort_upload(&mut self, key: &Key, id: UploadId) -> Step {
+    pub(crate) fn abort_upload(&mut self, request: &Request, id: UploadId) -> Step {
+        let key = &request.key;
         let upload = self.unfinished_upload(key, id)?;
+        if upload.author != request.author {
+            self.authorize(request, Right::Own)?;
+        }
         let mut ledger = self.ledger(key.project)?;
-        ledger.remove_parts(upload.bytes);
+        ledger.remove_upload(&upload);
         self.ledgers.insert(key.project, ledger);
         self.release(upload.bytes);
         Ok(self.state.remove_upload(key, id)?)
     }
 
-    pub(crate) fn unfinished_upload(&self, key: &Key, id: UploadId) -> Step<Upload> {
+    pub(crate) fn own_upload(&self, request: &Request, id: UploadId) -> Step<Upload> {
+        let upload = self.unfinished_upload(&request.key, id)?;
+        require(upload.author == request.author, Refusal::Denied)?;
+        Ok(upload)
+    }
+
+    fn unfinished_upload(&self, key: &Key, id: UploadId) -> Step<Upload> {
         Ok(self.state.upload(key, id)?.ok_or(Refusal::NoUpload)?)
     }
+}
+
+/// Uploads and empty parts have no bytes to count, and never expire. So a quota limits their number too.
+fn require_room_for_records(before: &Ledger, after: &Ledger) -> Step {
+    let most = before.allowance().map_or(u64::MAX, |bytes| LEAST_RECORDS.max(bytes / BYTES_PER_RECORD));
+    require(after.upload_records <= most.max(before.upload_records), Refusal::Quota)
 }

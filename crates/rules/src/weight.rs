@@ -2,6 +2,7 @@
 //!
 //! The unit is the cost of one byte of inline content. A small save takes a member about 50 µs, or 8 KiB.
 
+use keel_proof::call::{Action, Call};
 use keel_proof::limits::METADATA_BYTES;
 use keel_proof::{Entry, Op};
 
@@ -16,6 +17,9 @@ const RECEIPT_WEIGHT: usize = 4 * 1024;
 /// Moving one file: two changes to the map with no signature, and a copy of metadata that the request does not carry.
 const MOVE_WEIGHT: usize = ENTRY_WEIGHT + METADATA_BYTES;
 
+/// Looking for a call's token, and recording it at a random place in the map.
+const TOKEN_WEIGHT: usize = ENTRY_WEIGHT / 2;
+
 /// For each byte of an operation whose work grows with its size: a key to grant, a record to publish or a signature
 /// to check for every few dozen bytes. A `Share` of 1,900 keys takes as long as 250 small saves.
 const WEIGHT_PER_BYTE: usize = 32;
@@ -29,9 +33,24 @@ pub fn weight(entry: &Entry) -> usize {
     };
     let content = request.inline_content().map_or(0, |content| content.size as usize);
     let moved = if let Op::Move(moves) = &request.op { moves.len() } else { 0 };
+    let call = if let Op::Call(call) = &request.op { weight_of_call(call) } else { 0 };
     ENTRY_WEIGHT
+        + call
         + moved * MOVE_WEIGHT
         + content
         + encoded_size(entry) * per_byte
         + entry.receipts.len() * RECEIPT_WEIGHT
+}
+
+/// What a call costs beyond a save.
+fn weight_of_call(Call { token, alias, action }: &Call) -> usize {
+    let action = match action {
+        // As a move does, each changes the map in two more places, and reads or copies stored metadata.
+        Action::RollBack { .. }
+        | Action::SavePart { .. }
+        | Action::AbortUpload(_)
+        | Action::Save { completes: Some(_), .. } => MOVE_WEIGHT,
+        _ => 0,
+    };
+    token.iter().chain(alias).count() * TOKEN_WEIGHT + action
 }

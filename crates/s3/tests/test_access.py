@@ -44,7 +44,12 @@ def test_each_access_key_has_its_own_users_rights(user, bucket, guest):
 
     share("share", "--right", "write")
     theirs.put("b")
+    upload = dict(Key="c", UploadId=bucket.create_multipart_upload(Key="c")["UploadId"])
+    parts = {"Parts": [{"PartNumber": 1, "ETag": bucket.upload_part(PartNumber=1, Body=b"mine", **upload)["ETag"]}]}
     all_denied(
+        lambda: theirs.upload_part(PartNumber=1, Body=b"theirs", **upload),
+        lambda: theirs.complete_multipart_upload(MultipartUpload=parts, **upload),
+        lambda: theirs.abort_multipart_upload(**upload),
         lambda: theirs.delete_object(Key="a", VersionId=version),
         lambda: theirs.versioning("Suspended"),
         lambda: theirs.copy_object(Key="loot", CopySource="demo/hello.txt"),

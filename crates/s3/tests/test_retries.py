@@ -1,5 +1,6 @@
 """A call applies once, however its attempts arrive."""
 
+import secrets
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
@@ -124,6 +125,44 @@ def test_of_a_completion_and_an_abort_that_race_exactly_one_succeeds(bucket, oth
         answers = at_once(lambda: upload.complete() and "completed", abort)
         assert answers in (["completed", "NoSuchUpload"], ["NoSuchUpload", "aborted"])
         assert (key in bucket.keys()) == ("completed" in answers)
+
+
+def test_a_first_attempt_to_complete_never_applies_after_its_retry_was_told_that_the_call_failed(user, other, bucket):
+    bucket.put("big")
+    upload = Upload(bucket).add(b"data")
+    part = f"<Part><PartNumber>1</PartNumber><ETag>{upload.parts[0]['ETag']}</ETag></Part>"
+    path = f"/{bucket.name}/big?uploadId={upload.which['UploadId']}"
+    complete = "POST", path, f"<CompleteMultipartUpload>{part}</CompleteMultipartUpload>".encode()
+    attempt(other, 2, *complete, If_None_Match="*")
+    bucket.delete_object(Key="big")
+    attempt(user, 1, *complete, If_None_Match="*")
+    assert bucket.keys() == []
+
+
+def test_the_retry_of_a_part_gets_the_first_success_after_its_upload_has_ended(user, other, bucket):
+    upload = Upload(bucket)
+    part = "PUT", f"/{bucket.name}/big?partNumber=1&uploadId={upload.which['UploadId']}", b"data"
+    assert attempt(user, 1, *part)[0] == 200
+    bucket.abort_multipart_upload(**upload.which)
+    assert attempt(other, 2, *part)[0] == 200
+
+
+def test_copying_a_part_applies_once_though_its_source_changes_between_the_attempts(user, other, bucket):
+    upload = Upload(bucket)
+    copy = "PUT", f"/{bucket.name}/big?partNumber=1&uploadId={upload.which['UploadId']}"
+    etag = bucket.put("source", b"first")["ETag"]
+    assert attempt(other, 2, *copy, x_amz_copy_source=f"{bucket.name}/source")[0] == 200
+    bucket.put("source", b"second")
+    assert attempt(user, 1, *copy, x_amz_copy_source=f"{bucket.name}/source")[0] == 200
+    assert [part["ETag"] for part in bucket.list_parts(**upload.which)["Parts"]] == [etag]
+
+
+def test_a_bucket_that_is_created_at_two_sites_at_once_is_not_called_another_users(user, client):
+    with gateway(user, "--site", "tokyo") as (afar,):
+        clients = [client, afar.boto()]
+        for name in ["test-" + secrets.token_hex(6) for _ in range(4)]:
+            answers = at_once(*[lambda it=it: it.create_bucket(Bucket=name) and "created" for it in clients])
+            assert "created" in answers and "BucketAlreadyExists" not in answers
 
 
 def test_a_completion_that_failed_may_be_made_again(bucket):

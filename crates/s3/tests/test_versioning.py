@@ -49,6 +49,11 @@ def test_deleting_a_version_evicts_no_other(user, bucket):
     assert ids(bucket, "a") == [*reversed(later), "1"] and min(map(int, later)) > 3
 
 
+def test_keel_shows_the_state_of_versioning(user, bucket):
+    bucket.versioning("Suspended")
+    assert "suspended" in user.run("keel", "project", "show", bucket.name).decode()
+
+
 def test_no_file_holds_the_state_of_versioning(user, bucket):
     bucket.versioning("Enabled")
     for number in range(3):

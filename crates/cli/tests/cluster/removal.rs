@@ -102,19 +102,36 @@ async fn a_removal_that_stops_before_its_commit_blocks_nobody_even_after_a_split
     shell.run("project rm --erase-history reef");
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn a_removal_that_stops_after_its_commit_is_finished_by_running_it_again() {
-    let cluster = Cluster::start();
-    let (shell, owner) = (Shell::new(&cluster), cluster.profile().connect().unwrap());
-    let project = split_project(&shell, &owner, "reef").await;
+/// Commits the removal of the split project `reef`, and tells none of its rings.
+async fn commit_and_stop(owner: &User, project: ProjectId) {
     for path in ["", "m"] {
-        freeze(&owner, project, path).await;
+        freeze(owner, project, path).await;
     }
     for part in owner.ledgers(project, Recency::Fresh).await.unwrap() {
         let right = owner.prove_right(project).await.unwrap().evidence();
         let op = Op::Remove(Box::new(FreezeProof { project, ledger: part.evidence(), right }));
         owner.submit(&owner.prepare(project_key("reef"), op).unwrap()).await.unwrap().saved().unwrap();
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_removal_that_stops_after_its_commit_is_finished_before_its_name_is_used_again() {
+    let cluster = Cluster::start();
+    let (shell, owner) = (Shell::new(&cluster), cluster.profile().connect().unwrap());
+    let project = split_project(&shell, &owner, "reef").await;
+    commit_and_stop(&owner, project).await;
+    shell.run("project create reef");
+    // Or a client that remembers the old project would say that the new one's files are absent.
+    let erased = owner.history(&Key::new(project, "a"), None, 9, Recency::Fresh).await;
+    assert_eq!(erased.unwrap_err().class(), Class::NotFound);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_removal_that_stops_after_its_commit_is_finished_by_running_it_again() {
+    let cluster = Cluster::start();
+    let (shell, owner) = (Shell::new(&cluster), cluster.profile().connect().unwrap());
+    let project = split_project(&shell, &owner, "reef").await;
+    commit_and_stop(&owner, project).await;
     shell.fails("cp precious keel://reef/z", 3, "project");
     shell.fails("project rm reef", 3, "no project named");
     let erased = owner.history(&Key::new(project, "a"), None, 9, Recency::Fresh).await;

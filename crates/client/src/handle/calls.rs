@@ -2,7 +2,7 @@
 
 use keel_proof::call::{Action, Call, Effect};
 use keel_proof::upload::{PartsPage, UploadId, UploadsPage};
-use keel_proof::{Found, Hash, Invalid, Key, Op, Outcome, ProjectId, Query, Setting, Versioning};
+use keel_proof::{Found, Hash, Invalid, Key, Op, Outcome, ProjectId, Query, Right, Setting, Versioning};
 
 use super::User;
 use crate::{Certified, Error, Recency, Staged};
@@ -43,11 +43,23 @@ impl User {
         Ok(outcome.split().1.with(applied))
     }
 
-    /// `Enabled` only if every ring of the project says so. They differ while a change is under way.
+    /// The state in the ring that holds this key. The project's first ring is the first to have each change.
+    pub async fn versioning_at(&self, key: &Key, recency: Recency) -> Result<Versioning, Error> {
+        Ok(self.ledger_at(key, recency).await?.settings.versioning)
+    }
+
+    /// The state in every ring of the project. If a change has reached only some, an owner finishes it first.
+    /// Anyone else is told `Suspended`, since not every new version would be shown.
     pub async fn versioning(&self, project: ProjectId, recency: Recency) -> Result<Versioning, Error> {
-        let states =
-            self.ledgers(project, recency).await?.into_iter().map(|ledger| ledger.settings.versioning);
-        Ok(states.reduce(|a, b| if a == b { a } else { Versioning::Suspended }).unwrap_or_default())
+        let parts = self.ledgers(project, recency).await?;
+        let decided = parts[0].settings.versioning;
+        if parts.iter().any(|part| part.settings.versioning != decided) {
+            if self.right(project, recency).await? != Some(Right::Own) {
+                return Ok(Versioning::Suspended);
+            }
+            self.copy_settings(project).await.map_err(Error::unfinished)?;
+        }
+        Ok(decided)
     }
 
     /// As [`Self::configure`], for one attempt of a call.
@@ -57,7 +69,7 @@ impl User {
         change: Setting,
         token: Option<Hash>,
     ) -> Result<(), Error> {
-        let call = Call { token, action: Action::Configure(change) };
+        let call = Call { token, alias: None, action: Action::Configure(change) };
         if self.call(&Key::new(project, ""), call, None).await?.next_part(project).is_some() {
             self.copy_settings(project).await.map_err(Error::unfinished)?;
         }

@@ -207,6 +207,10 @@ impl User {
         if (project.owner, project.home, project.faults) != (self.key(), home, faults) {
             return Err(Error::NameTaken(project.name));
         }
+        if found.as_ref().is_some_and(|record| record.number.0 > 1) {
+            // Or a client that remembers the name's last project would go on reading that one.
+            self.finish_earlier_removal(&name).await?;
+        }
         self.import(self.fact(key, found), &KeyRange::of(project.id)).await?;
         // A project's creator may have handed it over since.
         if self.right(project.id, Recency::NEVER_BACKWARD).await? != Some(Right::Own) {

@@ -142,10 +142,11 @@ impl User {
     }
 
     /// If the name's last project was removed by a client that stopped before the rings had erased it.
-    async fn finish_earlier_removal(&self, name: &str) -> Result<(), Error> {
-        let versions = self.history(&project_key(name), None, 2, Recency::NEVER_BACKWARD).await?.value;
+    /// The name's latest version is that removal, or the claim of a new project.
+    pub(super) async fn finish_earlier_removal(&self, name: &str) -> Result<(), Error> {
+        let versions = self.history(&project_key(name), None, 3, Recency::NEVER_BACKWARD).await?.value;
         if let Some(Record::Project(last)) =
-            versions.get(1).and_then(|it| Record::from_metadata(&it.metadata))
+            versions.iter().skip(1).find_map(|it| Record::from_metadata(&it.metadata))
         {
             self.import_removal(&KeyRange::of(last.id)).await?;
         }

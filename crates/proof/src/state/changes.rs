@@ -34,10 +34,14 @@ impl Changes {
         version: &Version,
     ) -> Result<(), MissingNode> {
         if let Some(previous) = previous {
-            let place = schema::history_key(&key.path, previous.number);
-            self.map.insert(&section(key.project, Part::History), &place, previous)?;
+            self.set_old_version(key, previous)?;
         }
         self.map.insert(&section(key.project, Part::Files), key.path.as_bytes(), version)
+    }
+
+    pub fn set_old_version(&mut self, key: &Key, version: &Version) -> Result<(), MissingNode> {
+        let place = schema::history_key(&key.path, version.number);
+        self.map.insert(&section(key.project, Part::History), &place, version)
     }
 
     pub fn outcome(&self, request: &RequestKey) -> Result<Option<Outcome>, MissingNode> {

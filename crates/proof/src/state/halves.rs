@@ -8,6 +8,7 @@ use std::sync::Arc;
 use super::schema::{self, Note, Part, RING, section};
 use super::{Changes, State};
 use crate::map::{MissingNode, NodeSource};
+use crate::upload::Upload;
 use crate::{Key, KeyRange, ProjectId, Version, encode};
 
 /// The middle is sought among this many projects at most.
@@ -96,9 +97,16 @@ impl Changes {
             } else if name == section(project, Part::History) {
                 ledger.remove_old(&version);
             } else {
-                ledger.remove_parts(version.size());
+                ledger.remove_upload_record(version.size());
             }
             ledger.cede(before.saturating_sub(ledger.bytes()));
+            self.set_ledger(project, &ledger)?;
+        } else if let Some(project) = schema::project_of(name).filter(|project| range.meets(*project))
+            && name == section(project, Part::Uploads)
+            && self.map.get::<Upload>(name, key)?.is_some()
+        {
+            let mut ledger = self.ledger(project)?;
+            ledger.remove_upload_record(0);
             self.set_ledger(project, &ledger)?;
         }
         self.map.remove(name, key)

@@ -15,7 +15,7 @@ const ERASED: Outcome = Outcome::Applied(Effect::Erased { was_delete: false });
 const NO_UPLOAD: Outcome = Outcome::Refused(Refusal::NoUpload);
 
 fn call(token: Option<&str>, action: Action) -> Op {
-    Op::Call(Box::new(Call { token: token.map(|token| Hash::of("test", token)), action }))
+    Op::Call(Box::new(Call { token: token.map(|token| Hash::of("test", token)), alias: None, action }))
 }
 
 fn saving(size: usize, completes: Option<UploadId>) -> Action {
@@ -110,6 +110,42 @@ fn a_cancelled_call_never_applies_but_one_that_was_recalled_or_in_conflict_may()
     assert!(matches!(conflict, Outcome::Conflict { .. }));
     let saved = ring.attempt("again", saving(1, None));
     assert_eq!([Action::Recall, Action::Cancel].map(|ask| ring.attempt("again", ask)), [repeated(saved); 2]);
+}
+
+#[test]
+fn a_cancellation_spends_a_token_but_only_a_success_spends_an_alias() {
+    let mut ring = Ring::with_project();
+    let mut attempt = |token: &str, action| {
+        let [token, alias] = [token, "alias"].map(|name| Some(Hash::of("test", name)));
+        ring.run(OWNER, file("a"), Op::Call(Box::new(Call { token, alias, action })))
+    };
+    let cancelled = attempt("first", Action::Cancel);
+    assert_eq!(attempt("first", saving(1, None)), repeated(cancelled));
+    let saved = attempt("second", saving(1, None));
+    assert!(matches!(saved, Outcome::Applied(Effect::Version { .. })));
+    assert_eq!(attempt("third", saving(1, None)), repeated(saved));
+}
+
+#[test]
+fn a_delete_that_was_meant_for_an_unversioned_project_makes_no_marker() {
+    let (mut ring, delete) =
+        (Ring::with_project(), Action::DeleteUnversioned { condition: Condition::Always });
+    ring.put("a", 1);
+    assert!(ring.act("a", delete.clone()).is_applied());
+    ring.set(Setting::Versioning(Versioning::Enabled));
+    ring.put("a", 1);
+    assert_eq!(ring.act("a", delete), OUTDATED);
+}
+
+#[test]
+fn a_call_weighs_more_for_its_token_and_for_the_stored_records_that_it_changes() {
+    let mut ring = Ring::with_project();
+    let mut weigh = |token, action| keel_rules::weight(&ring.entry(OWNER, file("a"), call(token, action)));
+    let plain = weigh(None, DELETE);
+    assert!(weigh(Some("token"), DELETE) > plain + 1024);
+    for action in [roll_back(2, 1), part(UploadId::default(), 1, 0), saving(0, Some(UploadId::default()))] {
+        assert!(weigh(None, action) > plain + limits::METADATA_BYTES);
+    }
 }
 
 #[test]
@@ -209,6 +245,56 @@ fn a_version_that_is_current_again_is_neither_erased_nor_expired_until_it_is_rep
 }
 
 #[test]
+fn a_version_that_was_restored_past_others_ages_from_when_it_was_replaced_again() {
+    let mut ring = Ring::with_project();
+    (0..3).for_each(|_| _ = ring.put("a", 1));
+    assert_eq!(ring.act("a", roll_back(3, 1)), ERASED);
+    ring.beat(29 * DAY);
+    ring.put("a", 1);
+    ring.beat(25 * DAY);
+    assert_eq!(ring.numbers("a").last(), Some(&1));
+    ring.beat(6 * DAY);
+    assert_eq!(ring.numbers("a"), [5]);
+}
+
+#[test]
+fn only_its_author_adds_to_an_upload_or_completes_it_and_an_owner_may_abort_it() {
+    let mut ring = Ring::with_writer();
+    let upload = ring.begin("a");
+    for action in [part(upload, 1, 1), saving(1, Some(upload)), Action::AbortUpload(upload)] {
+        assert_eq!(ring.run(GUEST, file("a"), call(None, action)), DENIED);
+    }
+    for aborter in [GUEST, OWNER] {
+        let begun = ring.run(GUEST, file("a"), call(None, Action::BeginUpload { metadata: Metadata::new() }));
+        let Outcome::Applied(Effect::UploadBegun(theirs)) = begun else { panic!("{begun:?}") };
+        assert_eq!(ring.act("a", part(theirs, 1, 1)), DENIED);
+        assert!(ring.run(aborter, file("a"), call(None, Action::AbortUpload(theirs))).is_applied());
+    }
+}
+
+#[test]
+fn a_quota_limits_the_number_of_uploads_and_of_empty_parts() {
+    let mut ring = Ring::with_project();
+    ring.set(Setting::Quota(Some(1)));
+    let upload = ring.begin("a");
+    let mut draft = ring.draft();
+    for number in 1..400 {
+        draft.push(ring.entry(OWNER, file("a"), call(None, part(upload, number, 0)))).unwrap();
+    }
+    ring.commit(draft);
+    let (mut draft, begin) = (ring.draft(), Action::BeginUpload { metadata: Metadata::new() });
+    for _ in 0..600 {
+        assert!(draft.push(ring.entry(OWNER, file("b"), call(None, begin.clone()))).unwrap().is_applied());
+    }
+    ring.commit(draft);
+    let refused = [begin, part(upload, 400, 0)].map(|action| ring.act("a", action));
+    assert_eq!(refused, [Outcome::Refused(Refusal::Quota); 2]);
+    assert!(ring.act("a", part(upload, 1, 0)).is_applied());
+    assert!(ring.act("a", saving(0, Some(upload))).is_applied());
+    assert_eq!(ring.ledger().upload_records, 600);
+}
+
+#[test]
 fn an_upload_ends_once_in_a_completion_or_an_abort() {
     let mut ring = Ring::with_project();
     let (completed, aborted) = (ring.begin("a"), ring.begin("a"));
@@ -233,6 +319,10 @@ fn parts_are_kept_and_counted_until_their_own_upload_ends_and_completing_needs_n
     let mut draft = ring.draft();
     let parts = (1..=900).map(|number| part(upload, number, 1));
     for action in parts.chain([part(before, 10_000, 9), part(before, 10_000, 2), part(after, 1, 3)]) {
+        if draft.is_closed() {
+            ring.commit(draft);
+            draft = ring.draft();
+        }
         assert!(draft.push(ring.entry(OWNER, file("a"), call(None, action))).unwrap().is_applied());
     }
     ring.commit(draft);
@@ -272,5 +362,6 @@ fn an_upload_and_a_restoration_go_with_their_file_in_a_split() {
         assert_eq!(Vec::from_iter(page.uploads.iter().map(|(path, _)| path)), [path]);
         assert_eq!(page.next.map(|(path, _)| path).as_deref(), next);
         assert_eq!((half.kept_sizes(), half.counted().bytes()), (vec![size, 2 * size, 2 * size], 3 * size));
+        assert_eq!(half.counted().upload_records, 2);
     }
 }

@@ -119,7 +119,7 @@ fn a_call_cannot_smuggle_a_record_in() {
     let forged = user(STRANGER, false);
     let (content, metadata) = (content::Content::of_chunk(&[]), forged.to_metadata());
     let action = call::Action::Save { condition: Condition::Always, content, metadata, completes: None };
-    let call = Op::Call(Box::new(call::Call { token: None, action }));
+    let call = Op::Call(Box::new(call::Call { token: None, alias: None, action }));
     let mut catalog = Ring::catalog();
     assert_eq!(create_project(&mut catalog, OWNER, owned_by(OWNER, "enrolled")), saved(1));
     assert_eq!(catalog.run(OWNER, forged.key(), call), DENIED);

@@ -69,7 +69,8 @@ pub async fn create_bucket(
 ) -> Reply<CreateBucketOutput> {
     let CreateBucketInput { bucket: name, create_bucket_configuration: wishes, .. } = request.input;
     let (user, client) = (&account.user, account.user.client());
-    if let Some(project) = client.look_up_project(&name, Recency::Fresh).await? {
+    let claimed = client.look_up_project(&name, Recency::Fresh).await?;
+    if let Some(project) = &claimed {
         match user.right(project.id, Recency::Fresh).await? {
             // Tools create the bucket before they write to it, and take any other error as fatal.
             Some(_) => fail!(BucketAlreadyOwnedByYou, "the project exists, and you are a member"),
@@ -81,7 +82,12 @@ pub async fn create_bucket(
     let directory = client.directory();
     let location = wishes.and_then(|wishes| wishes.location_constraint);
     let home = location.and_then(|location| directory.site_named(location.as_str())).unwrap_or(client.site());
-    match user.create_project(&name, home, directory.usual_faults(home)).await {
+    // A creation that was cut short keeps its home, which another gateway may have chosen.
+    let (home, faults) = claimed.map_or((home, directory.usual_faults(home)), |it| (it.home, it.faults));
+    match user.create_project(&name, home, faults).await {
+        Err(Error::NameTaken(_)) if client.known_project(&name).is_none_or(|it| it.owner == user.key()) => {
+            fail!(OperationAborted, "another of your requests is creating or deleting the bucket; try again")
+        }
         Err(Error::Invalid(Invalid::Malformed(flaw))) => fail!(InvalidBucketName, "{flaw}"),
         created => created?,
     };
@@ -93,10 +99,11 @@ pub async fn delete_bucket(
     account: &Account,
     request: S3Request<DeleteBucketInput>,
 ) -> Reply<DeleteBucketOutput> {
-    let mut bucket = account.bucket(&request.input.bucket).await?;
-    bucket.recency = Recency::Fresh;
     let shows_no_versions = async {
-        if account.user.versioning(bucket.project, Recency::Fresh).await? != Versioning::Never
+        // Only now has the removal looked the name up afresh.
+        let mut bucket = account.bucket(&request.input.bucket).await?;
+        bucket.recency = Recency::Fresh;
+        if account.user.versioning_at(&bucket.key(""), Recency::Fresh).await? != Versioning::Never
             && bucket.shows_versions("").await?
         {
             fail!(BucketNotEmpty, "delete every version and delete marker first");

@@ -12,7 +12,7 @@ use tokio_util::io::InspectWriter;
 use super::get::{Found, find};
 use super::multipart::part_number;
 use super::{Reply, show};
-use crate::bucket::{Account, Attempt, Change, Conditions, Labels, Verdict, Written};
+use crate::bucket::{Account, Attempt, Change, Conditions, Labels, Part, Verdict, Written};
 use crate::checksum::{Algorithm, Checksum, Hasher, with_checksum};
 use crate::failure::{Result, fail};
 
@@ -78,27 +78,38 @@ pub async fn upload_part_copy(
     let S3Request { input, headers, .. } = request;
     let (bucket, number) = (account.bucket(&input.bucket).await?, part_number(input.part_number)?);
     let key = bucket.key(&input.key);
-    let (upload, (source, _)) = tokio::try_join!(
-        bucket.upload(&key, &input.upload_id),
-        source(account, &input.copy_source, &headers)
-    )?;
-    let range = source_range(input.copy_source_range.as_deref(), source.content.size)?;
-
-    let ranges = [(source.content, range.clone())];
-    let ((md5, checksum), staged) = tokio::try_join!(
-        digests(account, &source, range, upload.plan.algorithm),
-        bucket.user.stage_joined(&source.key, &ranges, &key)
-    )?;
-    let etag = hex::encode(md5);
-    let labels = Labels::default().with_digests(&etag, checksum.as_ref());
-    let attempt = Attempt::of(&headers, &format!("part {number} {etag}"));
-    let time = bucket.save_part(&upload, number, staged, labels, attempt).await?;
-
-    let result =
-        CopyPartResult { e_tag: show::etag(etag), last_modified: show::time(time), ..Default::default() };
+    let what = format!("part {} {number} {}", input.upload_id, input.copy_source.format_to_string());
+    let (attempt, mut own) = (Attempt::of(&headers, &what), None);
+    // The source is read within the attempt, since it may have changed after an earlier attempt read it.
+    let copy = async {
+        let (upload, (source, _)) = tokio::try_join!(
+            bucket.upload(&key, &input.upload_id),
+            source(account, &input.copy_source, &headers)
+        )?;
+        let range = source_range(input.copy_source_range.as_deref(), source.content.size)?;
+        let ranges = [(source.content, range.clone())];
+        let ((md5, checksum), staged) = tokio::try_join!(
+            digests(account, &source, range, upload.plan.algorithm),
+            bucket.user.stage_joined(&source.key, &ranges, &key)
+        )?;
+        let labels = Labels::default().with_digests(&hex::encode(md5), checksum.as_ref());
+        own = Some((labels.clone(), source.id));
+        bucket.save_part(&upload, number, staged, labels, attempt).await
+    };
+    let applied = bucket.once(&key, attempt, copy).await?;
+    let time = Part::saved_at(applied)?;
+    let (labels, source_id) = match own.filter(|_| !applied.is_repeat) {
+        Some(own) => own,
+        None => (bucket.labels_of_part(&key, &input.upload_id, number, time).await?, None),
+    };
+    let result = CopyPartResult {
+        e_tag: labels.saved_etag().and_then(show::etag),
+        last_modified: show::time(time),
+        ..Default::default()
+    };
     Ok(S3Response::new(UploadPartCopyOutput {
-        copy_part_result: Some(with_checksum!(result, checksum)),
-        copy_source_version_id: show::id(source.id),
+        copy_part_result: Some(with_checksum!(result, labels.checksum())),
+        copy_source_version_id: show::id(source_id),
         ..Default::default()
     }))
 }

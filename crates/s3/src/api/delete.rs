@@ -9,7 +9,7 @@ use keel_proof::Versioning;
 use keel_proof::call::Effect;
 use s3s::dto::{DeleteObjectInput, DeleteObjectOutput, DeleteObjectsInput, DeleteObjectsOutput};
 use s3s::dto::{DeletedObject, ETag, Error, ObjectIdentifier};
-use s3s::{S3Request, S3Response};
+use s3s::{S3ErrorCode, S3Request, S3Response};
 
 use super::{Reply, show};
 use crate::bucket::{Account, Attempt, Bucket, Change, Conditions, VersionId, Written};
@@ -104,9 +104,16 @@ async fn delete(
     let attempt = Attempt::of(headers, &format!("delete {id:?}"));
     let work = async {
         // The null version of a bucket that was never versioned is the object itself, which any writer may delete.
-        let is_the_object = id == Some(VersionId::Null)
-            && bucket.user.versioning(bucket.project, Recency::Fresh).await? == Versioning::Never;
-        match id.filter(|_| !is_the_object) {
+        if id == Some(VersionId::Null)
+            && bucket.user.versioning_at(&key, Recency::Fresh).await? == Versioning::Never
+        {
+            match bucket.write(&key, Change::DeleteUnversioned, conditions, attempt).await {
+                // Versioning has begun since.
+                Err(failure) if *failure.0.code() == S3ErrorCode::OperationAborted => {}
+                result => return result,
+            }
+        }
+        match id {
             Some(_) if !conditions.is_none() => {
                 fail!(NotImplemented, "deleting one version takes no condition")
             }

@@ -44,12 +44,19 @@ pub async fn create_multipart_upload(
 pub async fn upload_part(account: &Account, request: S3Request<UploadPartInput>) -> Reply<UploadPartOutput> {
     let S3Request { input, headers, trailing_headers: trailers, mut extensions, .. } = request;
     let (bucket, number) = (account.bucket(&input.bucket).await?, part_number(input.part_number)?);
-    let upload = bucket.upload(&bucket.key(&input.key), &input.upload_id).await?;
+    let key = bucket.key(&input.key);
+    let upload = match bucket.upload(&key, &input.upload_id).await {
+        // A retry goes on, since an earlier attempt may have saved the part before the upload ended.
+        Err(failure) if !Attempt::of(&headers, "").is_retry => return Err(failure),
+        upload => upload,
+    };
+    let algorithm = upload.as_ref().ok().and_then(|upload| upload.plan.algorithm);
     let body = Body { bytes: input.body, headers: &headers, trailers, backlog: extensions.remove() };
-    let Received { staged, etag, checksum } = body.stage(bucket, &upload.key, upload.plan.algorithm).await?;
+    let Received { staged, etag, checksum } = body.stage(bucket, &key, algorithm).await?;
     let labels = Labels::default().with_digests(&etag, checksum.as_ref());
-    let attempt = Attempt::of(&headers, &format!("part {number} {etag}"));
-    bucket.save_part(&upload, number, staged, labels, attempt).await?;
+    let attempt = Attempt::of(&headers, &format!("part {} {number} {etag}", input.upload_id));
+    let save = async { bucket.save_part(&upload?, number, staged, labels, attempt).await };
+    Part::saved_at(bucket.once(&key, attempt, save).await?)?;
     Ok(S3Response::new(with_checksum!(
         UploadPartOutput { e_tag: show::etag(etag), ..Default::default() },
         checksum
@@ -66,7 +73,7 @@ pub async fn complete_multipart_upload(
     let (key, conditions) = (bucket.key(&input.key), Conditions::of(&headers, "")?);
     let named = input.multipart_upload.take().and_then(|upload| upload.parts).unwrap_or_default();
     let etag = etag_of(&named)?;
-    let (attempt, mut own) = (Attempt::to_complete(&input.upload_id, &etag), None);
+    let (attempt, mut own) = (Attempt::to_complete(&headers, &input.upload_id, &etag), None);
     let complete = async {
         let upload = bucket.upload(&key, &input.upload_id).await?;
         let parts = chosen(&named, bucket.parts(&upload).await?)?;

@@ -17,16 +17,10 @@ use crate::failure::{Failure, Result};
 pub struct Attempt {
     /// The same each time, if the SDK gives us the means.
     pub token: Option<Hash>,
-    /// How to ask the ring whether another attempt has applied. `None` if there can have been no other.
-    inquiry: Option<Inquiry>,
-}
-
-#[derive(Clone, Copy)]
-enum Inquiry {
-    /// The failure is the call's last word, so no attempt that is still on its way may apply.
-    Cancel,
-    /// The same call may be made again, and succeed.
-    Recall,
+    /// The same for other calls too, which get this one's answer if it succeeds.
+    alias: Option<Hash>,
+    /// Whether another attempt with this token may have been sent.
+    pub is_retry: bool,
 }
 
 impl Attempt {
@@ -36,15 +30,13 @@ impl Attempt {
         let is_first =
             text("amz-sdk-request").is_some_and(|it| it.split(';').any(|it| it.trim() == "attempt=1"));
         let token = text("amz-sdk-invocation-id").map(|id| Hash::of("keel/s3/call/1", &(id, what)));
-        Self { token, inquiry: (token.is_some() && !is_first).then_some(Inquiry::Cancel) }
+        Self { token, alias: None, is_retry: token.is_some() && !is_first }
     }
 
-    /// Every request to complete an upload with the same parts is an attempt of one call.
-    pub fn to_complete(upload: &str, etag: &str) -> Self {
-        Self {
-            token: Some(Hash::of("keel/s3/completion/1", &(upload, etag))),
-            inquiry: Some(Inquiry::Recall),
-        }
+    /// Once an upload is complete, every request to complete it with the same parts gets the same answer.
+    pub fn to_complete(headers: &HeaderMap, upload: &str, etag: &str) -> Self {
+        let alias = Some(Hash::of("keel/s3/completion/1", &(upload, etag)));
+        Self { alias, ..Self::of(headers, &format!("complete {upload} {etag}")) }
     }
 }
 
@@ -61,7 +53,11 @@ impl Bucket<'_> {
         action: Action,
         staged: Option<Staged>,
     ) -> Result<Applied, Error> {
-        Ok(self.user.call(key, Call { token: attempt.token, action }, staged).await?.value)
+        Ok(self
+            .user
+            .call(key, Call { token: attempt.token, alias: attempt.alias, action }, staged)
+            .await?
+            .value)
     }
 
     /// Runs an attempt that may fail before it reaches the ring. An earlier attempt's success may be the very
@@ -72,10 +68,11 @@ impl Bucket<'_> {
         attempt: Attempt,
         work: impl Future<Output = Result<Applied>>,
     ) -> Result<Applied> {
-        let (failure, action) = match (work.await, attempt.inquiry) {
-            (Err(failure), Some(Inquiry::Cancel)) if failure.is_final() => (failure, Action::Cancel),
-            (Err(failure), Some(Inquiry::Recall)) if failure.is_final() => (failure, Action::Recall),
-            (result, _) => return result,
+        let (failure, action) = match work.await {
+            // The failure is the call's last word, so no attempt that is still on its way may apply.
+            Err(failure) if failure.is_final() && attempt.is_retry => (failure, Action::Cancel),
+            Err(failure) if failure.is_final() && attempt.alias.is_some() => (failure, Action::Recall),
+            result => return result,
         };
         match self.call(key, attempt, action, None).await {
             Ok(Applied { effect: Effect::Cancelled, .. }) | Err(Error::Refused(_)) => Err(failure),

@@ -3,7 +3,7 @@
 //! So a part that was answered with 200 is as safe as any save, and an upload outlives its gateway. The
 //! object that completes it lists the parts' chunks, and no byte is sent twice.
 
-use keel_client::{Recency, Staged};
+use keel_client::{Applied, Recency, Staged};
 use keel_proof::call::{Action, Effect};
 use keel_proof::content::Content;
 use keel_proof::limits::PAGE_ITEMS;
@@ -62,6 +62,12 @@ impl Plan {
 }
 
 impl Part {
+    /// When the call saved its part.
+    pub fn saved_at(applied: Applied) -> Result<Time> {
+        let Effect::PartSaved(time) = applied.effect else { return Err(cancelled()) };
+        Ok(time)
+    }
+
     fn of(Version { number, content, time, metadata, .. }: Version) -> Option<Self> {
         Some(Self { number: number.0 as i32, content: content?, time, labels: Labels(metadata) })
     }
@@ -78,7 +84,8 @@ fn parse(id: &str) -> Result<UploadId> {
 impl Bucket<'_> {
     pub async fn begin_upload(&self, key: &Key, plan: Plan, attempt: Attempt) -> Result<UploadId> {
         let action = Action::BeginUpload { metadata: plan.labels().0 };
-        match self.call(key, attempt, action, None).await?.effect {
+        let begin = async { Ok(self.call(key, attempt, action, None).await?) };
+        match self.once(key, attempt, begin).await?.effect {
             Effect::UploadBegun(id) => Ok(id),
             _ => Err(cancelled()),
         }
@@ -106,6 +113,7 @@ impl Bucket<'_> {
         Ok(parts)
     }
 
+    /// Run it within [`Self::once`].
     pub async fn save_part(
         &self,
         upload: &Upload,
@@ -113,12 +121,17 @@ impl Bucket<'_> {
         staged: Staged,
         Labels(metadata): Labels,
         attempt: Attempt,
-    ) -> Result<Time> {
+    ) -> Result<Applied> {
         let action = Action::SavePart { upload: upload.id, number, content: staged.content, metadata };
-        match self.call(&upload.key, attempt, action, Some(staged)).await?.effect {
-            Effect::PartSaved(time) => Ok(time),
-            _ => Err(cancelled()),
-        }
+        Ok(self.call(&upload.key, attempt, action, Some(staged)).await?)
+    }
+
+    /// The labels of the part that another attempt saved at that time. Empty if it has gone.
+    pub async fn labels_of_part(&self, key: &Key, id: &str, number: u16, time: Time) -> Result<Labels> {
+        let page = self.user.parts(key, parse(id)?, number, 1, Recency::NEVER_BACKWARD).await?;
+        let part = page.and_then(|page| page.parts.into_iter().next()).and_then(Part::of);
+        let part = part.filter(|part| (part.number, part.time) == (number.into(), time));
+        Ok(part.map(|part| part.labels).unwrap_or_default())
     }
 
     pub async fn abort_upload(&self, key: &Key, id: &str, attempt: Attempt) -> Result<()> {

@@ -18,8 +18,14 @@ pub(super) const ROUNDS: usize = 16;
 
 #[derive(Clone)]
 pub enum Change {
-    Save { staged: Staged, labels: Labels, completes: Option<UploadId> },
+    Save {
+        staged: Staged,
+        labels: Labels,
+        completes: Option<UploadId>,
+    },
     Delete,
+    /// Fails with `OperationAborted` if the bucket has versioning.
+    DeleteUnversioned,
 }
 
 /// The version that a save or a delete made.
@@ -62,6 +68,7 @@ impl Bucket<'_> {
                     (Action::Save { condition, content: staged.content, metadata, completes }, Some(staged))
                 }
                 Change::Delete => (Action::Delete { condition }, None),
+                Change::DeleteUnversioned => (Action::DeleteUnversioned { condition }, None),
             };
             match self.call(key, attempt, action, staged).await {
                 Err(Error::Conflict { .. }) if condition == Condition::Absent => {

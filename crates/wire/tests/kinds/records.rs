@@ -32,7 +32,7 @@ fn requests(pins: &mut Pins) {
         Op::FollowCatalog(successions()),
         Op::Announce { ring: RING, successions: successions() },
         Op::Enrol(USER),
-        Op::Call(Box::new(Call { token: Some(HASH), action: Action::Cancel })),
+        Op::Call(Box::new(Call { token: Some(HASH), alias: Some(HASH), action: Action::Cancel })),
         Op::Configure(vec![Setting::Quota(Some(1))]),
         Op::Erase(NUMBER),
         Op::Freeze(History::Erase),
@@ -100,6 +100,7 @@ fn calls(pins: &mut Pins) {
         Action::Configure(Setting::Versioning(Versioning::Enabled)),
         Action::Recall,
         Action::Cancel,
+        Action::DeleteUnversioned { condition },
     ]);
     pins.variants([
         Effect::Version { number: NUMBER, versioning: Versioning::Enabled, time: TIME },
@@ -112,7 +113,7 @@ fn calls(pins: &mut Pins) {
         Effect::Cancelled,
     ]);
     pins.variants([Versioning::Never, Versioning::Enabled, Versioning::Suspended]);
-    pins.structure(Upload { id: UPLOAD, author: USER, metadata: metadata(), bytes: 2 });
+    pins.structure(Upload { id: UPLOAD, author: USER, metadata: metadata(), bytes: 2, parts: 3 });
 }
 
 fn state(pins: &mut Pins) {
@@ -129,6 +130,7 @@ fn state(pins: &mut Pins) {
             earlier_null: Some(VersionNumber(1)),
             undone: 2,
             restores: Some(Restored { number: VersionNumber(3), time: TIME }),
+            replaced_again: Some(TIME),
         },
     });
     pins.structure(Ledger {
@@ -140,6 +142,7 @@ fn state(pins: &mut Pins) {
         live_bytes: 5,
         old_versions: 6,
         old_bytes: 7,
+        upload_records: 10,
         next_sweep: Some(TIME),
     });
     pins.structure(Takeover { order: HASH, owner: USER, time: TIME });

@@ -5,7 +5,7 @@ use std::time::Duration;
 use anyhow::Result;
 use keel_client::{Certified, Error, Recency};
 use keel_proof::removal::History;
-use keel_proof::{Ledger, ProjectId, Refusal, Setting, Settings, Takeover};
+use keel_proof::{Ledger, ProjectId, Refusal, Setting, Settings, Takeover, Versioning};
 use serde_json::json;
 
 use super::address::project_name;
@@ -112,7 +112,12 @@ fn line(name: &str, parts: &[Certified<Ledger>]) -> Line {
     let mut whole = parts[0].value;
     parts[1..].iter().for_each(|part| whole.add(part));
     let Ledger { settings, files, live_bytes, old_versions, old_bytes, .. } = whole;
-    let Settings { keep_seconds, keep_versions, quota, .. } = settings;
+    let Settings { keep_seconds, keep_versions, quota, versioning, .. } = settings;
+    let versioning = match versioning {
+        Versioning::Never => "never enabled",
+        Versioning::Enabled => "enabled",
+        Versioning::Suspended => "suspended",
+    };
     let room = Vec::from_iter(parts.iter().filter_map(|it| Some(it.allowance()?.saturating_sub(it.bytes()))));
     let divided = match Vec::from_iter(room.iter().copied().map(show::size)).join(", ") {
         sizes if room.len() > 1 => {
@@ -131,6 +136,7 @@ fn line(name: &str, parts: &[Certified<Ledger>]) -> Line {
             format!("{} old versions of each file", or_none(keep_versions.map(|count| count.to_string()))),
         ),
         ("quota", or_none(quota.map(show::size)) + &divided),
+        ("S3 versioning", versioning.into()),
     ];
     let in_step =
         parts.iter().all(|part| Settings { reserved: settings.reserved, ..part.settings } == settings);
@@ -148,7 +154,7 @@ fn line(name: &str, parts: &[Certified<Ledger>]) -> Line {
     let json = json!({
         "name": name, "files": files, "live_bytes": live_bytes, "old_versions": old_versions, "old_bytes": old_bytes,
         "keep_seconds": keep_seconds, "keep_versions": keep_versions, "quota": quota, "room": room,
-        "in_step": in_step, "frozen": frozen,
+        "versioning": versioning, "in_step": in_step, "frozen": frozen,
     });
     Line { text: show::table(&rows), json }
 }
