@@ -2,7 +2,7 @@
 
 **Decided:** the gateway keeps no state and no rules. Each S3 write is one *call* to the ring, which checks the right, applies it
 once and remembers its effect (`crates/proof/src/call.rs`, `crates/rules/src/{calls,rollback,uploads}.rs`). The first gateway kept
-these rules by convention. The sections marked *superseded* describe it, and [the last](#the-ring-keeps-the-rules) says why it went.
+these rules by convention. The sections marked *superseded* describe it, and [a later one](#the-ring-keeps-the-rules) says why it went.
 
 What it does is in [docs/s3.md](../docs/s3.md). The options below were weighed by reasoning, except where they have figures.
 
@@ -83,7 +83,7 @@ writer, a retry or a crash could break them.
 | Parts were hidden files, at the end of the project. | After a split they were in another ring than the object, so completing downloaded all of it. |
 
 Our wrong guess was that S3's rules would weigh on every member's execution, and a view in the gateway would be smaller. The rules
-come to 7 bytes in a version of an unversioned project. The gateway's source went from 3,641 lines to 3,267, and hidden files are gone
+come to 8 bytes in a version of an unversioned project. The gateway's source went from 3,641 lines to 3,267, and hidden files are gone
 from Keel. The whole grew, though: the ring's side is new code. No timings were taken, and the options below were weighed by reasoning.
 
 ### A call's token
@@ -100,8 +100,9 @@ It counts against no quota: its size is bounded by the rate of calls.
 
 Some attempts fail in the gateway, as when an ETag does not match, and the cause may be the first attempt's success. A read of the
 table would settle that. But a first attempt that was delayed could then apply after its retry had been told 412. So a retry that
-fails sends `Cancel`, which gets the first effect or else spends the token. A completion sends `Recall`, which spends nothing, since its
-token comes from its parts, and S3 lets a client try those again. A delayed completion can therefore still apply after a 412.
+fails sends `Cancel`, which gets the first effect or else spends the token. A completion at first had one token, made from its
+parts. S3 lets a client try those again, so that token could not be spent, and a delayed completion could apply after a 412. Now it has the
+SDK's token like any call, and the one from its parts is an *alias*, which only a success spends.
 
 ### Removing the latest version
 
@@ -117,8 +118,9 @@ rollbacks, and the limit leaves those out. The gateway names the version that is
 unchanged and that the named one is still kept. Versions between the two can only vanish, so that check is enough. For the ring
 to find the version itself, it would have to walk past any number of replaced `null` versions.
 
-One case is inexact. A version's age runs from the next version that is kept. If that is a replaced `null` version, a version that
-was restored and is then replaced again expires as if it had never been restored.
+A version's age runs from the next version that is kept. If that is a replaced `null` version, a version that was restored and then
+replaced again expired as if it had never been restored, which could be at once. So the save that replaces a restoration notes its time in
+the old version. Having the sweep skip `null` versions needs no new field, but in a suspended bucket it can put expiry off for ever.
 
 ### Uploads
 
@@ -130,7 +132,32 @@ one child, the tree went on shrinking through every node that was still open, in
 which hashes each block, stopped sooner, and the two found different roots. Now only nodes of the present block count
 (`a_run_of_batches_ends_in_the_same_root_whether_or_not_each_is_hashed`).
 
-### What is still a convention
+## A second reading, and a model
 
-Deleting a versioned bucket checks that S3 shows no version, and then removes the project. The ring checks only that no file is
-live, so an object that is both saved and deleted between the two goes with the bucket.
+Someone who had written none of the above read it as an attacker, and then wrote the model test (`crates/s3/tests/model/`).
+The reading found these.
+
+| what was wrong | now |
+|---|---|
+| Any writer could add to, complete or abort another's upload. An ETag is only a label, so a writer could put other bytes under it, and the author would save them in their own name. | Only the author may, and an owner may abort. |
+| Uploads and empty parts never expire, and counted for nothing against a quota. | A quota limits their number. Charging bytes for each would have made `keel project show` disagree with the sizes of the files. |
+| A call weighed the same as a save, though a token and an upload are more changes to the map. | They add to its weight, by reasoning from the weight of a move. Nothing was timed. |
+| Deleting the version `null` of an unversioned bucket was a read of the state and then a delete. If versioning began in between, it made a marker. | The ring refuses that delete, and the gateway removes the version. |
+| The token of a part's copy came from the bytes that it read. If the source changed between two attempts, both applied. | It comes from the request. |
+| The retry of a part got `NoSuchUpload` if the upload had ended since the first attempt. | It asks the ring first. |
+| `DeleteBucket` checked the project that the gateway remembered under the name, and removed the one that the catalog had. | It checks the one that it removes. |
+| If a removal stopped after its commit and the name was used again, a gateway that remembered the old project said that the new one's objects were absent. | Creating a project first finishes the removal. |
+| Creating one bucket at two sites told one of them `BucketAlreadyExists`, which means another user's. | `OperationAborted`, and a creation that was cut short keeps its home. |
+
+The checker splits the record by key, and searches for an order with Lowe's just-in-time algorithm. A write whose answer was lost
+stays open for ever, so each would double the search. Two things prevent that: an explanation that has only used more such writes than
+another is dropped, and such a write may take only a version id that some answer showed. A bucket's versioning is a step on each of
+its keys, since the rings of a split project get a change one after another.
+
+Where S3 promises no atomicity, the model asks for none: a copy reads and then writes, a completion looks at the parts and then writes, and
+each entry of a listing is a read of its own. So a part that is replaced during a completion may be answered with 200 and not be in the object.
+
+### What is still unbounded
+
+A quota counts content. An empty file or a delete marker takes up to about 5 KiB of the ring's state with its path and metadata, and counts for nothing.
+Tokens are limited only by time: 90 minutes of a writer's share of the ring. Refusing them at the quota would also refuse the deletes that make room.
