@@ -44,8 +44,9 @@ Two cases had no obvious answer:
 - **A name that has gone from the destination.** In Keel a delete is a version that someone saved, so it is a conflict. A missing local file
   holds no work and may have been purged from a scratch disk, so it is fetched again. A folder that has gone whole is filled afresh.
 - **A file that only the destination has, under `--delete`.** The source has no file to compare times with. The source's newest
-  file is no guide either: my edit at 11:00 would condemn the file that a colleague added at 10:00. So that rule serves only on the first
-  sync. After that, what no sync has copied is new.
+  file is no guide either: my edit at 11:00 would condemn the file that a colleague added at 10:00. So what no sync has copied is
+  new. Only a first sync deletes such a file, and only if it is older than the source's *oldest*. We began with the newest there, which
+  made that very mistake for a folder that had gone up by `cp -r`.
 
 ## What a folder is in Keel
 
@@ -77,9 +78,25 @@ broke that in its fourth round: two writers each saved one of them, each on a co
 "it is a folder". The ring has no rule across paths, and S3 allows both. So a sync now copies one and reports the other as a conflict, and
 `verify --local` fails. After that, 40 seeds of 25 rounds passed. The suite runs three.
 
+## A rename with a condition
+
+A file system has no conditional rename, so a write between the last check and the rename used to be lost. `folder/expect.rs` now swaps
+the new file with the old (`RENAME_EXCHANGE`), looks at the old one again, and swaps back if its inode, size or modification time
+has moved. A delete moves the file aside in the same way, and a new file takes its name with `RENAME_NOREPLACE`. The old file goes to a name
+of its own, since under the draft's name another download would open it. Moving the old file away first and the new one in afterwards would
+work on NFS too, but readers would find no file in between, and a kill would leave none.
+
+## One profile on several machines
+
+Compute nodes share a home folder, and each has its own `/scratch`. With one record for that path, a node with an older copy takes Keel's file
+for its own last upload, and replaces it. So a folder on a local kind of file system is known by the machine's id too. The id is left out
+on any other kind, where the nodes do see one folder. The folder's inode would not serve: a build that removes and remakes its output
+would lose its record each time. Nor would the host name, which changes on laptops. This is tested on one machine, with made-up ids.
+
 ## Still open
 
-- A file system has no conditional rename. A local write between the last check and the rename is lost.
+- A program that has the old file open loses what it writes after the swap. So does one that writes both just before the swap and
+  just before the swap back. On NFS, only the first check guards the file.
 - A large file that was joined from S3 parts has another hash than an upload of its bytes. If its local copy is touched, and Keel then has a
   new version, the sync reports a conflict that is none.
 - Records are never removed from the profile. One of 10,000 files took 1.3 MB, and up to 3.1 MB before it was rewritten.

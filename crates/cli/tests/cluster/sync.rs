@@ -113,6 +113,23 @@ fn delete_spares_what_is_new_or_changed_at_the_destination() {
 }
 
 #[test]
+fn a_first_sync_deletes_only_what_is_older_than_all_of_the_source() {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    shell.script(
+        "mkdir up down; touch -d 2001-01-01 up/kept; touch -d 2003-01-01 up/edited; keel cp -r up keel://demo/s
+         touch -d 2000-01-01 down/outdated; touch -d 2002-01-01 down/between",
+    );
+    shell.fails("sync --delete keel://demo/s down", 4, NEVER_COPIED);
+    assert_eq!(shell.script("ls down"), "between\nedited\nkept\n");
+
+    // A colleague adds a file, and the user then edits another.
+    shell.script("echo colleague | keel cp - keel://demo/s/added; touch -d tomorrow up/edited");
+    shell.fails("sync --delete up keel://demo/s", 4, NEVER_COPIED);
+    assert_eq!(shell.run("cat keel://demo/s/added"), "colleague\n");
+}
+
+#[test]
 fn a_delete_in_keel_is_not_undone_but_a_missing_local_file_is_fetched_again() {
     let cluster = Cluster::start();
     let shell = Shell::new(&cluster);
@@ -187,7 +204,7 @@ fn a_write_that_races_with_a_sync_survives() {
         let at = attempts.next().unwrap();
         shell.script(&format!("mkdir {at}; touch -d @1 {at}/large {at}/stray"));
         let sync = paused_after_its_plan(&shell, &format!("--delete keel://demo/source {at}"));
-        // A file system has no conditional rename, so an edit in the instant after the check is not seen.
+        // With all the bytes there, the download may be over. `folder/expect.rs` tests its last instant.
         let sizes = shell.script(&format!("find {at} -type f -size +7000k"));
         if !sizes.is_empty() {
             return false;

@@ -86,8 +86,10 @@ mod tests {
             assert!(patch::apply(&code, &find, &put).is_ok(), "{}", stale("its patch does not apply"));
 
             let (module, function) = caught_by.name.rsplit_once("::").unzip();
-            let folder =
-                if caught_by.target == "lib" { "src".into() } else { format!("tests/{}", caught_by.target) };
+            let folder = match caught_by.target.as_str() {
+                "lib" | "bin" => "src".into(),
+                test => format!("tests/{test}"),
+            };
             let target = crates.join(&caught_by.package).join(folder);
             let tests = module.map_or(target.clone(), |module| target.join(module.replace("::", "/")));
             // A module of tests may lie within its parent's file.

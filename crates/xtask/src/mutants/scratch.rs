@@ -39,7 +39,11 @@ impl Scratch {
         let output = cargo_command()
             .current_dir(&self.0)
             .args(["test", "--package", &format!("keel-{package}")])
-            .args(if target == "lib" { vec!["--lib"] } else { vec!["--test", target] })
+            .args(match target.as_str() {
+                "lib" => vec!["--lib"],
+                "bin" => vec!["--bins"],
+                test => vec!["--test", test],
+            })
             .args(["--", "--exact", name])
             .env("CARGO_TARGET_DIR", self.0.join("target"))
             .envs([("CARGO_PROFILE_DEV_OPT_LEVEL", "0"), ("CARGO_PROFILE_DEV_DEBUG", "false")])

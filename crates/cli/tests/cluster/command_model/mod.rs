@@ -26,7 +26,7 @@ use record::{Ask, Event, PROJECT, Record, Version, all_paths, url};
 use terminal::{Recorder, Terminal};
 
 /// Each user takes at least this many steps a round, and carries on until the rings have split and moved.
-const STEPS: u64 = 120;
+const STEPS: u64 = 200;
 const REMOVALS: u64 = 4;
 
 type Step = fn(&mut Terminal);

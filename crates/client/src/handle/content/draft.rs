@@ -42,19 +42,27 @@ impl Draft {
             TryLockError::Error(error) => error,
         })?;
         // The last holder of the lock may have given the file its final name since it was opened here.
-        let opened = rustix::fs::fstat(&file)?;
-        let named = rustix::fs::statat(&folder, &hidden, AtFlags::SYMLINK_NOFOLLOW);
-        if !named.is_ok_and(|named| named.st_ino == opened.st_ino) {
+        let (opened, draft) = (rustix::fs::fstat(&file)?, Self { folder, name: name.to_owned(), file });
+        if !draft.has_hidden_name() {
             return Err(in_use());
         }
         if !FileType::from_raw_mode(opened.st_mode).is_file() || opened.st_nlink != 1 {
             return Err(io::Error::other(format!("{hidden} beside it is not a download; remove that file")));
         }
-        Ok(Self { folder, name: name.to_owned(), file })
+        Ok(draft)
     }
 
     pub fn file(&self) -> &File {
         &self.file
+    }
+
+    pub fn folder(&self) -> &OwnedFd {
+        &self.folder
+    }
+
+    /// The final name.
+    pub fn name(&self) -> &OsStr {
+        &self.name
     }
 
     /// Gives the draft its final name, in place of any file or link of that name. Sync the file first.
@@ -64,7 +72,16 @@ impl Draft {
 
     /// Removes the draft. A failure only leaves a hidden file behind.
     pub fn discard(self) {
-        _ = rustix::fs::unlinkat(&self.folder, Self::hidden_name(&self.name), AtFlags::empty());
+        if self.has_hidden_name() {
+            _ = rustix::fs::unlinkat(&self.folder, Self::hidden_name(&self.name), AtFlags::empty());
+        }
+    }
+
+    /// Once the draft has been renamed, another download may use the hidden name.
+    fn has_hidden_name(&self) -> bool {
+        let named =
+            rustix::fs::statat(&self.folder, Self::hidden_name(&self.name), AtFlags::SYMLINK_NOFOLLOW);
+        named.is_ok_and(|named| rustix::fs::fstat(&self.file).is_ok_and(|own| own.st_ino == named.st_ino))
     }
 
     /// The name of the draft for `name`. It is short enough for any file system.

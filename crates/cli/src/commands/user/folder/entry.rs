@@ -48,6 +48,13 @@ pub struct Stamp {
     changed: Timestamp,
 }
 
+impl Stamp {
+    /// Whether the two are the same but for the change time, which a rename moves.
+    pub(super) fn is_renamed_from(self, earlier: Self) -> bool {
+        Self { changed: earlier.changed, ..self } == earlier
+    }
+}
+
 /// What an entry held at some moment.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct State {

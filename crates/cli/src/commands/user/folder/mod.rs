@@ -7,6 +7,7 @@ mod attributes;
 mod conflict;
 mod entry;
 mod exclude;
+mod expect;
 mod listing;
 mod path;
 mod write;
@@ -15,9 +16,9 @@ pub use attributes::{Attributes, Kind, Timestamp};
 pub use conflict::Conflict;
 pub use entry::{Entry, LocalEntry, Stamp, State, link_target};
 pub use exclude::Excludes;
+pub use expect::Expect;
 pub use listing::{Listing, Unstorable, folders_above};
 pub use path::LocalPath;
-pub use write::Expect;
 
 /// Runs file system calls off the thread that drives the transfers.
 pub async fn on_disk<T: Send + 'static>(

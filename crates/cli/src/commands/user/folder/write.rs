@@ -5,37 +5,16 @@ use std::fs::File;
 use std::io;
 use std::os::fd::OwnedFd;
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Result, bail};
 use keel_client::Draft;
 use rustix::fs::{AtFlags, Mode, OFlags, Timespec, Timestamps, UTIME_OMIT};
 use rustix::io::Errno;
 
-use super::{Attributes, Conflict, Kind, LocalEntry, LocalPath, Stamp, Timestamp};
+use super::expect::{Expect, Target};
+use super::{Attributes, Kind, LocalEntry, LocalPath, Timestamp};
 
 const OWNER_ALL: u32 = 0o700;
 const OWNER_READ_WRITE: u32 = 0o600;
-
-/// What must be at a local path for a change to go ahead: the counterpart of a ring's `Condition`.
-/// It is checked just before the change, since a file system offers no conditional rename.
-#[derive(Clone, Copy)]
-pub enum Expect {
-    Anything,
-    Nothing,
-    Unchanged(Stamp),
-}
-
-impl Expect {
-    fn check(self, folder: &OwnedFd, name: &OsStr, path: &LocalPath) -> Result<()> {
-        let found = || LocalEntry::in_folder(folder, name, path).map(|entry| entry.map(|it| it.stamp));
-        let holds = match self {
-            Self::Anything => true,
-            Self::Nothing => matches!(found(), Ok(None)),
-            Self::Unchanged(stamp) => found()? == Some(stamp),
-        };
-        ensure!(holds, Conflict::Raced);
-        Ok(())
-    }
-}
 
 impl LocalPath {
     /// Opens the draft of a download to this path. The draft is private until it gets its `attributes`. If
@@ -56,9 +35,7 @@ impl LocalPath {
         let rename = || {
             apply(draft.file(), attributes)?;
             let written = self.entry_of(draft.file())?;
-            let (folder, name) = self.open_parent()?;
-            expect.check(&folder, &name, self)?;
-            draft.publish()?;
+            self.target(draft.folder(), draft.name()).replace(&Draft::hidden_name(draft.name()), expect)?;
             anyhow::Ok(written)
         };
         match rename() {
@@ -87,8 +64,7 @@ impl LocalPath {
             let times = times(attributes.modified);
             if_supported(rustix::fs::utimensat(&folder, &hidden, &times, AtFlags::SYMLINK_NOFOLLOW))?;
             let stat = rustix::fs::statat(&folder, &hidden, AtFlags::SYMLINK_NOFOLLOW);
-            expect.check(&folder, &name, self)?;
-            rustix::fs::renameat(&folder, &hidden, &folder, &name).map_err(io::Error::from)?;
+            self.target(&folder, &name).replace(&hidden, expect)?;
             LocalEntry::of_stat(self, &stat.map_err(io::Error::from)?)
         };
         let linked = link().inspect_err(|_| remove_hidden());
@@ -122,7 +98,7 @@ impl LocalPath {
     pub fn set_attributes(&self, attributes: Attributes, expect: Expect) -> Result<LocalEntry> {
         let (folder, name) = self.open_parent()?;
         let file = open_file(&folder, &name)?;
-        expect.check(&folder, &name, self)?;
+        self.target(&folder, &name).check(expect)?;
         apply(&file, attributes)?;
         self.entry_of(&file)
     }
@@ -130,8 +106,7 @@ impl LocalPath {
     /// Removes a file or a link, and never the link's target.
     pub fn remove(&self, expect: Expect) -> Result<()> {
         let (folder, name) = self.open_parent()?;
-        expect.check(&folder, &name, self)?;
-        Ok(rustix::fs::unlinkat(folder, name, AtFlags::empty()).map_err(io::Error::from)?)
+        self.target(&folder, &name).remove(expect)
     }
 
     /// Removes the draft at this path, unless a download is writing to it.
@@ -150,6 +125,10 @@ impl LocalPath {
             Err(Errno::NOTEMPTY | Errno::EXIST) => Ok(false),
             Err(error) => Err(io::Error::from(error).into()),
         }
+    }
+
+    fn target<'a>(&'a self, folder: &'a OwnedFd, name: &'a OsStr) -> Target<'a> {
+        Target { folder, name, path: self }
     }
 
     fn entry_of(&self, file: &File) -> Result<LocalEntry> {

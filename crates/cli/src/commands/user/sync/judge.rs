@@ -24,7 +24,8 @@ pub struct Judge<'a> {
     /// Whether a name that has gone from the destination was deleted on purpose. In Keel a delete is a
     /// version that someone saved. A local file that is missing holds no work, and is fetched again.
     pub respects_deletes: bool,
-    /// On the first sync of two folders, the time of the source's newest file.
+    /// On the first sync of two folders, the time of the source's oldest file. A stray file is surely no
+    /// newer than the source only if it is older than that.
     pub first_sync_source_time: Option<Timestamp>,
 }
 

@@ -57,7 +57,7 @@ impl Plan {
         // A source that is missing is an error, never a reason to delete everything.
         let (mut source, destination) = (source?, destination.map(Some).or_else(none_if_missing)?);
         let source_time =
-            source.entries.values().filter(|it| !it.is_folder()).filter_map(earliest_time).max();
+            source.entries.values().filter(|it| !it.is_folder()).filter_map(earliest_time).min();
         let judge = Judge {
             desk,
             force: args.force,

@@ -21,6 +21,11 @@ use crate::commands::user::folder::{State, folders_above};
 const FOLDER: &str = "syncs";
 const NAME_DOMAIN: &str = "sync record 1";
 
+const MACHINE_ID: &str = "/etc/machine-id";
+/// What `statfs` calls ext2 to ext4, XFS, Btrfs, ZFS, F2FS, tmpfs and overlayfs. Any other may be shared.
+const LOCAL_FILE_SYSTEMS: [u32; 7] =
+    [0xef53, 0x5846_5342, 0x9123_683e, 0x2fc1_2fc1, 0xf2f5_2010, 0x0102_1994, 0x794c_7630];
+
 /// What the two sides held under one name when they last agreed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Agreed {
@@ -173,11 +178,17 @@ fn ignore_unsupported(error: io::Error) -> io::Result<()> {
 async fn identity(desk: &Desk, place: &Place) -> Result<Vec<u8>> {
     Ok(match place {
         Place::Keel(folder) => encode(&("keel", desk.key(&folder.join("")).await?)),
-        Place::Local(top) => {
-            encode(&("local", resolve(&std::path::absolute(top)?).as_os_str().as_encoded_bytes()))
-        }
+        Place::Local(top) => local_identity(top, &fs::read(MACHINE_ID).unwrap_or_default())?,
         Place::Standard => unreachable!("a sync is between folders"),
     })
+}
+
+/// Machines that share a profile have different folders at one path, unless the path is on a shared file system.
+fn local_identity(top: &Path, machine: &[u8]) -> io::Result<Vec<u8>> {
+    let top = resolve(&std::path::absolute(top)?);
+    let file_system = top.ancestors().find_map(|folder| rustix::fs::statfs(folder).ok());
+    let is_local = file_system.is_some_and(|it| LOCAL_FILE_SYSTEMS.contains(&(it.f_type as u32)));
+    Ok(encode(&("local", is_local.then_some(machine), top.as_os_str().as_encoded_bytes())))
 }
 
 /// Resolves the links in as much of an absolute path as exists.
@@ -202,6 +213,16 @@ mod tests {
             stamp: None,
         };
         Some(Agreed { source: state(source), destination: state(destination) })
+    }
+
+    #[test]
+    fn two_machines_share_a_record_only_of_a_folder_that_they_may_share() {
+        let differs = |top: &str| {
+            let [here, there] = [b"1", b"2"].map(|machine| local_identity(Path::new(top), machine).unwrap());
+            here != there
+        };
+        // A tmpfs, and a file system that is not known to be local.
+        assert_eq!(["/dev/shm/not/made/yet", "/proc"].map(differs), [true, false]);
     }
 
     #[test]
