@@ -142,6 +142,20 @@ fn a_delete_in_keel_is_not_undone_but_a_missing_local_file_is_fetched_again() {
 }
 
 #[test]
+fn a_sync_uploads_nothing_to_a_new_project_that_has_taken_the_old_ones_name() {
+    let cluster = Cluster::start();
+    let (owner, user) = (Shell::new(&cluster), Shell::stranger(&cluster));
+    let create =
+        format!("keel project create reef; keel share reef {} --right write", user.profile.key().public());
+    owner.script(&create);
+    user.script("mkdir d; echo private > d/a; keel sync d keel://reef/d");
+    owner.script(&format!("keel rm -r keel://reef; keel project rm --erase-history reef; {create}"));
+    user.fails("sync d keel://reef/d", 3, "was removed");
+    assert_eq!(owner.run("ls -r keel://reef"), "");
+    user.run("sync d keel://reef/d");
+}
+
+#[test]
 fn the_same_size_and_time_hide_no_new_version() {
     let cluster = Cluster::start();
     let shell = Shell::new(&cluster);

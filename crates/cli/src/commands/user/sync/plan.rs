@@ -53,9 +53,9 @@ pub struct Subtrees(BTreeSet<String>);
 impl Plan {
     pub async fn make(desk: &Desk, args: &Args, record: &Record) -> Result<Self> {
         let (source, destination) =
-            tokio::join!(list(desk, args, &args.source), list(desk, args, &args.destination));
+            tokio::join!(list(desk, args, &args.source), list_destination(desk, args));
         // A source that is missing is an error, never a reason to delete everything.
-        let (mut source, destination) = (source?, destination.map(Some).or_else(none_if_missing)?);
+        let (mut source, destination) = (source?, destination?);
         let source_time =
             source.entries.values().filter(|it| !it.is_folder()).filter_map(earliest_time).min();
         let judge = Judge {
@@ -224,8 +224,22 @@ async fn list(desk: &Desk, args: &Args, place: &Place) -> Result<Listing> {
     }
 }
 
-fn none_if_missing(error: anyhow::Error) -> Result<Option<Listing>> {
-    if matches!(error.downcast_ref(), Some(Error::NotFound(_))) { Ok(None) } else { Err(error) }
+/// `None` if the folder is missing. A project that was removed is an error instead, since its name may now
+/// mean someone else's project.
+async fn list_destination(desk: &Desk, args: &Args) -> Result<Option<Listing>> {
+    let project = async || match &args.destination {
+        Place::Keel(folder) => desk.key(folder).await.map(|key| Some(key.project)),
+        _ => Ok(None),
+    };
+    let known = project().await?;
+    match list(desk, args, &args.destination).await {
+        Err(error)
+            if matches!(error.downcast_ref(), Some(Error::NotFound(_))) && project().await? == known =>
+        {
+            Ok(None)
+        }
+        listed => listed.map(Some),
+    }
 }
 
 /// A top folder that exists keeps its permissions, since it may be the user's home. A project's top has none.
