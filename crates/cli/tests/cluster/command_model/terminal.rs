@@ -124,12 +124,14 @@ impl Terminal<'_> {
         command.current_dir(&self.folder).env(HOME_VARIABLE, self.profile.folder());
         let (start, started) = (self.recorder.unique(), Instant::now());
         let mut child = command.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
-        if let Some(delay) = self.kill_after.take() {
+        let kill_after = self.kill_after.take();
+        if let Some(delay) = kill_after {
             thread::sleep(delay);
             child.kill().unwrap();
         }
         let output = child.wait_with_output().unwrap();
         let (end, code) = (self.recorder.unique(), output.status.code());
+        assert!(code.is_some() || kill_after.is_some(), "{line}: {output:?}");
         if code == Some(0) && !line.starts_with("admin") {
             self.pace = started.elapsed();
         }
