@@ -51,5 +51,6 @@ the day it was written, and [docs/benchmarks.md](../docs/benchmarks.md) has the 
 - [A test for every rule](a-test-for-every-rule.md): planted bugs
 - [The lab's load](the-labs-load.md), and [judging its history](judging-a-history.md)
 - [Links like real ones](links-like-real-ones.md): real packets on one machine, and the collapses that they show
+- [A model of the commands](a-model-of-the-commands.md): the real binary, killed at random, while rings split and move
 - [The independent check](the-independent-check.md): every promise, by someone who wrote none of the code
 - [Bugs that the fault tests found](bugs-found.md): symptom, cause, fix and test

@@ -93,10 +93,18 @@ for its own last upload, and replaces it. So a folder on a local kind of file sy
 on any other kind, where the nodes do see one folder. The folder's inode would not serve: a build that removes and remakes its output
 would lose its record each time. Nor would the host name, which changes on laptops. This is tested on one machine, with made-up ids.
 
+## A missing folder is not a missing project
+
+A profile remembers which project a name means. If that project has been removed and another has taken its name, the client says so once and
+retries nothing. `sync` took that "not found" for a folder that it had yet to make, and uploaded to the new project, which may be a stranger's.
+It now stops with that error.
+
 ## Still open
 
 - A program that has the old file open loses what it writes after the swap. So does one that writes both just before the swap and
   just before the swap back. On NFS, only the first check guards the file.
 - A large file that was joined from S3 parts has another hash than an upload of its bytes. If its local copy is touched, and Keel then has a
   new version, the sync reports a conflict that is none.
+- A folder that is replaced by an older copy of itself looks like an edit, so a sync takes Keel back to that copy. The newer versions stay in the history.
+- On a first sync, a file with the same bytes takes the source's permissions, even if its own are newer. A `chmod` moves no modification time.
 - Records are never removed from the profile. One of 10,000 files took 1.3 MB, and up to 3.1 MB before it was rewritten.

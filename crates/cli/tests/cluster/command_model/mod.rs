@@ -51,7 +51,11 @@ fn reshape_rings(administrator: &mut Terminal, round: u64) {
     ] {
         (0..STEPS / 10).for_each(|_| steps::of_owner(administrator));
         let line = format!("admin {change} --yes");
-        eventually(&line, || administrator.run(&line, Ask::Nothing).code == Some(0));
+        eventually(&line, || {
+            let done = administrator.run(&line, Ask::Nothing);
+            // A split that went unanswered may have happened.
+            done.code == Some(0) || done.errors.contains("one half would have no keys")
+        });
     }
 }
 
