@@ -35,6 +35,7 @@ pub(crate) struct Shares {
     pub blocks: usize,
     /// How many may be connected.
     pub clients: usize,
+    /// These are for each peer, and are seldom full. On a secondary they come out of what the other shares leave spare.
     pub buffers: Buffers,
     pub huge_pages: bool,
 }
