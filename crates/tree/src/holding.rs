@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use keel_machine::{Action, Event, Instant, Link, Part, Snapshot, Ticket};
 use keel_proof::{Attestation, Block, Epoch, Hash, Lineage, RingId, Role, ServerId};
-use keel_rules::Error;
+use keel_rules::{ENTRY_WEIGHT, Error, weight};
 use keel_wire::admin::HeldRing;
 use keel_wire::reply::Declined;
 use keel_wire::tree::{Purpose, Push, Read, ToHolder};
@@ -25,7 +25,8 @@ use crate::turn::Turn;
 const CUT_OFF: Duration = Duration::from_secs(3);
 /// Between a follower's checkpoints, and up to as long again at random. It bounds the nodes in memory.
 const CHECKPOINT_EVERY: Duration = Duration::from_secs(10);
-/// This many updates cut the wait short, since each may leave several kB of new nodes.
+/// This many small saves cut the wait short, since each may leave several kB of new nodes. A heavier update
+/// counts as several.
 const CHECKPOINT_UPDATES: usize = 20_000;
 
 /// A `Behind` this soon after a `Copied` crossed it on the way. If it is meant, it is repeated.
@@ -325,7 +326,8 @@ impl Holding {
             Some(Ok(Pushed::Level)) => self.current |= !more,
             Some(Ok(Pushed::Advance(snapshot, blocks, offshoots))) => {
                 self.newborn.extend(offshoots);
-                following.updates += blocks.iter().map(|block| block.batch.entries.len()).sum::<usize>();
+                let entries = blocks.iter().flat_map(|block| &block.batch.entries);
+                following.updates += entries.map(|entry| weight(entry) / ENTRY_WEIGHT).sum::<usize>();
                 following.cut_off_at = turn.after(CUT_OFF);
                 self.current |= !more;
                 self.advance(turn, snapshot, blocks);
