@@ -125,9 +125,11 @@ impl Accounts {
         }
     }
 
-    /// Deferred work escapes the fair sharing of a thread, so even a server in good standing has a limit on it.
-    pub fn charge_deferred(&mut self, now: Instant, server: ServerId, work: Duration) {
-        let account = Account::Server(server);
+    /// Deferred work escapes the fair sharing of a thread, so even servers and known users have a limit on it.
+    pub fn charge_deferred(&mut self, now: Instant, account: Account, work: Duration) {
+        if self.limits.len() > KNOWN_KEYS {
+            self.limits.retain(|_, limit| !limit.is_open(now));
+        }
         self.spend(now, account, work, self.allowance(now, account).unwrap_or(ALLOWANCE));
     }
 

@@ -31,6 +31,9 @@ const ANSWER_TIME: Duration = Duration::from_secs(60);
 const PER_MESSAGE: Duration = Duration::from_micros(10);
 const PER_BYTE: Duration = Duration::from_nanos(5);
 
+/// This comes to 100 kB a second for each user at each server, or about 3,000 rights.
+const PER_RATIONED_BYTE: Duration = Duration::from_micros(2);
+
 /// The largest message that counts as cheap for a newcomer.
 const CHEAP_BYTES: usize = 8 * 1024;
 
@@ -98,8 +101,11 @@ impl Admission {
             Peer::Client(link) => {
                 self.accounts.heard(link);
                 self.charge(now, (from, account), row.deferred_work);
+                if row.is_rationed && matches!(account, Account::User(_)) {
+                    self.accounts.charge_deferred(now, account, PER_RATIONED_BYTE * bytes as u32);
+                }
             }
-            Peer::Server(server) => self.accounts.charge_deferred(now, server, row.deferred_work),
+            Peer::Server(_) => self.accounts.charge_deferred(now, account, row.deferred_work),
         }
         self.charge(now, (from, account), PER_MESSAGE + PER_BYTE * bytes as u32);
         self.check_sender(from, row.sender)?;

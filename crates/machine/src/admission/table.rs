@@ -40,6 +40,9 @@ pub(super) struct Row {
     pub answers: Option<Topic>,
     /// The processor time that the message causes after it has been handled, where no timing sees it.
     pub deferred_work: Duration,
+    /// Even a known user may send only so many bytes of these. They are rare, such as changes of rights, and one
+    /// can keep every member busy for longer than a leader's smallest window is meant to.
+    pub is_rationed: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -90,13 +93,17 @@ impl Row {
         Self { answers: Some(topic), ..self }
     }
 
+    fn rationed(self) -> Self {
+        Self { is_rationed: true, ..self }
+    }
+
     fn causes(self, deferred_work: Duration) -> Self {
         Self { deferred_work, ..self }
     }
 }
 
 fn from(sender: Sender, most_bytes: usize) -> Row {
-    Row { sender, most_bytes, asks: None, answers: None, deferred_work: Duration::ZERO }
+    Row { sender, most_bytes, asks: None, answers: None, deferred_work: Duration::ZERO, is_rationed: false }
 }
 
 fn to_ring(message: &ToRing) -> Row {
@@ -104,7 +111,8 @@ fn to_ring(message: &ToRing) -> Row {
         // A request that is merely too large is let in, so that its author is told why it is invalid.
         ToRing::Submit { update, .. } => match update.entry.signed.request.op {
             Op::Save { .. } | Op::Delete { .. } => from(Client, CHUNK).causes(A_SAVE),
-            _ => from(Client, CHUNK).causes(AN_OPERATION),
+            Op::Call(_) | Op::Move(_) => from(Client, CHUNK).causes(AN_OPERATION),
+            _ => from(Client, CHUNK).causes(AN_OPERATION).rationed(),
         },
         ToRing::Await { .. } | ToRing::Survey(_) => from(Client, SMALL),
         ToRing::Obey(..) => from(Client, LARGE).causes(A_PAGE),

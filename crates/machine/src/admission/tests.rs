@@ -1,7 +1,7 @@
 use keel_proof::{
     Administrators, Epoch, Hash, Layout, PublicKey, SecretKey, Server, Site, SiteId, Time, View,
 };
-use keel_proof::{ClusterId, Entry, Height, Key, Op, ProjectId, Request, VotingKeys};
+use keel_proof::{ClusterId, Condition, Entry, Height, Key, Op, ProjectId, Request, VotingKeys};
 use keel_wire::Tag;
 use keel_wire::reply::{Declined, Reply};
 use keel_wire::ring::{Asker, Echo, Standing, ToMember, ToRing, Update};
@@ -55,6 +55,15 @@ fn standing() -> Message {
 
 fn pulse() -> Message {
     Message::Ring(ToRing::Pulse(Vec::new(), Echo::default()))
+}
+
+fn submit(op: Op) -> Message {
+    let (author, key) = (SecretKey::from_seed([0; 32]), Key::new(ProjectId::CATALOG, ""));
+    let cluster = ClusterId::default();
+    let request = Request { cluster, author: author.public(), expires: Time(0), nonce: 0, key, op };
+    let entry = Entry { signed: request.sign(&author), receipts: Vec::new() };
+    let asker = Asker { tag: Tag(0), ring: RingId::CATALOG, epoch: Epoch(0) };
+    Message::Ring(ToRing::Submit { asker, update: Update { entry, content: Default::default() } })
 }
 
 fn caught(peer: Peer) -> Action {
@@ -179,13 +188,7 @@ fn strangers_share_one_allowance_and_leave_newcomers_and_users_theirs() {
 
 #[test]
 fn strangers_pay_for_what_every_member_must_execute_even_on_new_connections() {
-    let (author, key) = (SecretKey::from_seed([0; 32]), Key::new(ProjectId::CATALOG, ""));
-    let (cluster, op) = (ClusterId::default(), Op::FollowCatalog(Vec::new()));
-    let request = Request { cluster, author: author.public(), expires: Time(0), nonce: 0, key, op };
-    let entry = Entry { signed: request.sign(&author), receipts: Vec::new() };
-    let asker = Asker { tag: Tag(0), ring: RingId::CATALOG, epoch: Epoch(0) };
-    let submit =
-        Message::Ring(ToRing::Submit { asker, update: Update { entry, content: Default::default() } });
+    let submit = submit(Op::FollowCatalog(Vec::new()));
     let mut admission = admission();
     assert!(admission.flood(START, |step| Peer::Client(link(step)), &submit) < 1100);
     assert!(admission.opens(Account::Newcomers) <= START);
@@ -200,4 +203,15 @@ fn a_server_cannot_fill_the_signer_with_requests_to_attest() {
         taken += 1;
     }
     assert!((1000..10_000).contains(&taken));
+}
+
+#[test]
+fn a_user_has_a_ration_of_changes_of_rights_and_none_of_changes_of_files() {
+    let admitted = |op| {
+        let mut admission = admission();
+        admission.observe(START, &Action::Notice(Notice::Recognised { link: link(0), user: link(1).key }));
+        admission.flood(START, |_| Peer::Client(link(0)), &submit(op))
+    };
+    assert!(admitted(Op::Share { grants: Vec::new() }) < 11_000);
+    assert_eq!(admitted(Op::Delete { condition: Condition::Always }), 100_000);
 }
