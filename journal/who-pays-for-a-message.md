@@ -51,13 +51,18 @@ budget of its own, and one frame of each budget may overdraw it.
 
 `keel-lab` has a flood for each role ([how to run them](../docs/lab.md#floods)). These runs had four sites, f = 1, one secondary a
 site, half of `quiet.toml`'s load, and the data in memory. Each kind ran for 4 s, once, with the dev profile, on a machine whose load
-average was from 70 to over 1,000. So they show what hurts, and measure nothing. The figures are the median and the p99 wait of
+average was from 45 to over 1,000. So they show what hurts, and measure nothing. The figures are the median and the p99 wait of
 small saves in ms. The mildest kinds gave about 80 and 160.
 
 | flood | first version | cause | after |
 |---|---|---|---|
 | a user reads 1 MiB files on 100 connections | 1,314 and 2,321 | The runtime gave each connection's writer a turn for each one that a vote got. Now an account's connections share one. | 97 and 179 |
 | a stranger submits forged certificates | 399 and 1,282 | The allowance paid for taking a request in, and every member then executed it. Now the table prices that. | 148 and 303 |
+| a user grants 1,900 rights in each request | 804 and 2,721 | The leader's queue was fair, but one such request is most of a window, and every ring always had one in flight. Now a user has a ration of such requests at each server. | 158 and 400 |
+
+That last flood also took secondaries that were set to 100 MB up to 250 MiB. They now count the weight of updates towards a
+checkpoint, and not their number. With that and the ration they reached 99 to 104 MiB, which is still over the setting. Under the
+other roles' floods they stayed below 84 MiB.
 
 Our wrong guesses:
 
@@ -70,7 +75,7 @@ Our wrong guesses:
 ## What this does not solve
 
 - A user with the right to write, or a primary that forwards, can still fill a ring with valid requests. What others then wait is up
-  to the leader's window, and not to admission.
+  to the leader's window, and not to admission. A user's flood of empty saves gave 379 and 766 ms in the last of the runs above.
 - Every listed server may fetch every project. A secondary follows a ring on demand, so any secondary may need any ring. Refusing
   primaries outside a ring would hide nothing while that is so. The documents now say this. The table only stops a primary from
   following a ring as a secondary does.
