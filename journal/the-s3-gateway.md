@@ -149,6 +149,9 @@ The reading found these.
 | If a removal stopped after its commit and the name was used again, a gateway that remembered the old project said that the new one's objects were absent. | Creating a project first finishes the removal. |
 | Creating one bucket at two sites told one of them `BucketAlreadyExists`, which means another user's. | `OperationAborted`, and a creation that was cut short keeps its home. |
 
+On the gateway as it was before these fixes, one run of the model failed. Its first five reports were the part's copy, the delete of `null`
+(three times), and a bucket that was deleted while it had a delete marker, because its versions were checked before the freeze.
+
 The checker splits the record by key, and searches for an order with Lowe's just-in-time algorithm. A write whose answer was lost
 stays open for ever, so each would double the search. Two things prevent that: an explanation that has only used more such writes than
 another is dropped, and such a write may take only a version id that some answer showed. A bucket's versioning is a step on each of

@@ -2,7 +2,7 @@
 
 use futures_util::future::join_all;
 use keel_client::{Pick, Recency};
-use keel_proof::{Key, Right, SecretKey, Setting, Settings};
+use keel_proof::{Key, Right, SecretKey, Setting, Settings, Versioning};
 
 use crate::harness::Cluster;
 use crate::projects::Shell;
@@ -69,6 +69,19 @@ async fn a_change_that_was_cut_short_is_reported_and_finished_by_the_next() {
     assert!(shell.run("project show demo").contains("some rings still have older settings"));
     assert_eq!(shell.json("project set demo", "in_step"), [true]);
     assert_eq!(shell.json("project show demo", "keep_versions"), [1]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_change_of_versioning_that_was_cut_short_is_finished_when_an_owner_reads_the_state() {
+    let cluster = Cluster::start();
+    Shell::new(&cluster).run("admin split --at demo/m --yes");
+    let owner = cluster.profile().connect().unwrap();
+    let project = owner.client().project("demo").await.unwrap().id;
+    let enable = keel_proof::Op::Configure(vec![Setting::Versioning(Versioning::Enabled)]);
+    owner.submit(&owner.prepare(Key::new(project, ""), enable).unwrap()).await.unwrap().saved().unwrap();
+    assert_eq!(owner.versioning(project, Recency::Fresh).await.unwrap(), Versioning::Enabled);
+    let last = owner.versioning_at(&Key::new(project, "z"), Recency::Fresh).await;
+    assert_eq!(last.unwrap(), Versioning::Enabled);
 }
 
 #[tokio::test(flavor = "multi_thread")]
