@@ -151,10 +151,13 @@ The reading found these.
 
 On the gateway as it was before these fixes, one run of the model failed. Its first five reports were the part's copy, the delete of `null`
 (three times), and a bucket that was deleted while it had a delete marker, because its versions were checked before the freeze.
+After the fixes, nine runs of 45 s passed: 34,140 calls, of which 6,124 were retried and 669 had no known outcome.
 
 The checker splits the record by key, and searches for an order with Lowe's just-in-time algorithm. A write whose answer was lost
 stays open for ever, so each would double the search. Two things prevent that: an explanation that has only used more such writes than
-another is dropped, and such a write may take only a version id that some answer showed. A bucket's versioning is a step on each of
+another is dropped, and such a write may take only a version id that some answer showed. That was not enough: a run of 120 s had not been checked 160 s later.
+The search kept both orders of racing writes until the last listing, and tried unknown steps on uploads beside every write. It now takes that
+listing's order as given, and tries an unknown step only beside calls on which it bears. A bucket's versioning is a step on each of
 its keys, since the rings of a split project get a change one after another.
 
 Where S3 promises no atomicity, the model asks for none: a copy reads and then writes, a completion looks at the parts and then writes, and

@@ -1,6 +1,6 @@
 """Every operation, from several clients at once and under faults, gets answers that S3 could have given.
 
-`S3_MODEL_SEEDS=20` makes twenty runs, each on a new cluster, and `S3_MODEL_SECONDS=120` makes each longer.
+`S3_MODEL_SEEDS=20` makes twenty runs, each on a new cluster, and `S3_MODEL_SECONDS=60` makes each longer.
 A seed fixes the clients' dice, but not their timing. A run that fails leaves its record in a file.
 """
 

@@ -113,7 +113,8 @@ class Client:
         objects = []
         for key in self.dice.sample(KEYS, 3):
             place = self.place[0], key
-            objects.append({"Key": key} | self.dice.choice([{}, {"ETag": self.some_etag(place)}, {"VersionId": self.some_id(place)}]))
+            more = self.dice.choice([{}, {"ETag": self.some_etag(place)}, {"VersionId": self.some_id(place)}])
+            objects.append({"Key": key} | more)
         self.write("delete_objects", Bucket=self.place[0], Delete={"Objects": objects})
 
     def get_object(self, op="get_object"):
@@ -164,8 +165,8 @@ class Client:
     def complete_multipart_upload(self):
         upload, parts = self.some_upload()
         if named := [{"PartNumber": number, "ETag": etag} for number, etag in sorted(parts.copy().items())]:
-            named = self.dice.choice([named, named[-1:]])
-            self.hear(self.write("complete_multipart_upload", MultipartUpload={"Parts": named}, **upload, **self.some_condition()))
+            upload["MultipartUpload"] = {"Parts": self.dice.choice([named, named[-1:]])}
+            self.hear(self.write("complete_multipart_upload", **upload, **self.some_condition()))
 
     def abort_multipart_upload(self):
         self.write("abort_multipart_upload", **self.some_upload()[0])

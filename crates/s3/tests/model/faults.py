@@ -53,7 +53,8 @@ def reshape(user, dice):
     for order in orders:
         time.sleep(dice.uniform(1, 3))
         for _ in range(ORDER_TRIES):
-            done = subprocess.run(["keel", "admin", *order, "--yes"], env=user.environment, capture_output=True, text=True, timeout=300)
+            command = ["keel", "admin", *order, "--yes"]
+            done = subprocess.run(command, env=user.environment, capture_output=True, text=True, timeout=300)
             if done.returncode == 0 or "one half would have no keys" in done.stderr:
                 break
         else:

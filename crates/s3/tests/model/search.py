@@ -13,6 +13,8 @@ class Step(NamedTuple):
     apply: Callable  # The states that may follow a state, given the call's answer.
     is_read: bool
     is_unknown: bool = False  # It applies once, at any time after its start, or never.
+    kind: str = ""  # Unknown steps of one kind do the same.
+    bears_on: Callable = lambda call: True  # False if the step and that call give the same result in either order.
 
 
 class Ways:
@@ -52,6 +54,14 @@ def first_unexplained(state, steps):
 def apply_until(ending, ways, steps, started):
     """The ways in which the step `ending` has applied."""
     reads = {at for at in started if steps[at].is_read}
+    calls = [steps[at].call for at in started if not steps[at].is_unknown]
+    unknown = [at for at in sorted(started) if steps[at].is_unknown and any(map(steps[at].bears_on, calls))]
+    writes = [at for at in started - reads if not steps[at].is_unknown]
+
+    def after_an_unknown(state, done, used):
+        for at in {steps[at].kind: at for at in reversed(unknown) if at not in used}.values():
+            yield from ((after, done, used | {at}) for after in steps[at].apply(state))
+
     queue, seen, found = deque(ways), Ways(), Ways()
     while queue:
         state, done, used = queue.popleft()
@@ -60,7 +70,8 @@ def apply_until(ending, ways, steps, started):
         if ending in done:
             found.add(state, done - {ending}, used)
         elif seen.add(state, done, used):
-            for at in started - reads - done - used:
-                marks = (done, used | {at}) if steps[at].is_unknown else (done | {at}, used)
-                queue.extend((after, *marks) for after in steps[at].apply(state))
-    return found
+            queue.extend((after, done | {at}, used) for at in writes if at not in done for after in steps[at].apply(state))
+            queue.extend(after_an_unknown(state, done, used))
+    ways = set(found)
+    # A way that another can still reach by an unknown step explains nothing more.
+    return ways - {later for way in ways for later in after_an_unknown(*way)} if len(ways) > 1 else ways

@@ -8,6 +8,7 @@ parts and its write, and each entry of a listing. A listing that is marked `is_l
 """
 
 import hashlib
+import itertools
 from collections import defaultdict
 
 from . import semantics as s3
@@ -63,6 +64,8 @@ class Check:
         self.contents = {}  # by ETag: the (tag, size) of each part
         # By bucket and key: what any answer showed, and the ids that the answers to writes gave out.
         self.shown, self.shown_uploads, self.given, self.begun = (defaultdict(set) for _ in range(4))
+        # By bucket and key: the ETags that were sent there, the sources of its copies, and its last listing's order.
+        self.sent, self.sources, self.depths = defaultdict(set), defaultdict(set), defaultdict(dict)
         for call in sorted(record["calls"], key=lambda call: call["start"]):
             self.learn(call, call["args"], call.get("reply", {}))
 
@@ -70,8 +73,21 @@ class Check:
         bucket, key = args.get("Bucket"), args.get("Key")
         if "Body" in args:
             self.contents[etag_of(body(*args["Body"]))] = [args["Body"]]
+            self.sent[bucket, key].add(etag_of(body(*args["Body"])))
         if parts := args.get("MultipartUpload", {}).get("Parts"):
             self.contents[etag_of_parts(parts)] = [it for part in parts for it in self.contents.get(part["ETag"], [])]
+            self.sent[bucket, key].add(etag_of_parts(parts))
+        if source := args.get("CopySource"):
+            source = source["Bucket"], source["Key"]
+            copied = reply.get("CopyObjectResult", {}).get("ETag") or args.get("CopySourceIfMatch")
+            if copied:
+                self.sent[bucket, key].add(copied)
+                self.shown[source].add((NULL, copied))
+            elif "code" not in call:
+                self.sources[bucket, key].add(source)
+        for asked in [args, *args.get("Delete", {}).get("Objects", [])]:
+            if etag := asked.get("IfMatch") or asked.get("IfNoneMatch") or asked.get("ETag"):
+                self.shown[bucket, asked["Key"]].add((NULL, etag))
         if call["op"] in ("get_object", "head_object") and reply:
             self.shown[bucket, key].add((id_of(reply), reply["ETag"]))
         elif call["op"] == "create_multipart_upload" and reply:
@@ -81,11 +97,11 @@ class Check:
         for deleted in reply.get("Deleted", []):
             if "VersionId" not in deleted:
                 self.given[bucket, deleted["Key"]].add(deleted.get("DeleteMarkerVersionId", NULL))
-        if copied := reply.get("CopyObjectResult", {}).get("ETag"):
-            self.shown[args["CopySource"]["Bucket"], args["CopySource"]["Key"]].add((NULL, copied))
         for page in reply.get("Pages", []):
             for it in [*versions_in(page), *page.get("Contents", [])]:
                 self.shown[bucket, it["Key"]].add((id_of(it), it.get("ETag")))
+                if call.get("is_last") and bucket in self.existing and id_of(it) != NULL:
+                    self.depths[bucket, it["Key"]][id_of(it)] = len(self.depths[bucket, it["Key"]])
             for it in page.get("Uploads", []):
                 self.shown_uploads[bucket, it["Key"]].add(it["UploadId"])
 
@@ -113,15 +129,29 @@ class Check:
 
     def write(self, call, key, answer, operation, *arguments):
         """`answer` is None if it is unknown, or if the call failed."""
-        answer = call.get("code", answer)
+        answer, place = call.get("code", answer), (call["args"]["Bucket"], key)
+        depths = self.depths[place]
+
+        def is_in_order(state):
+            """Otherwise the search would keep both orders of each two racing writes until the last listing."""
+            top = [*itertools.islice((depths[id] for id, _ in state.stack if id in depths), 2)]
+            return top == sorted(top)
+
+        def bears_on(other):
+            if operation not in (s3.begin_upload, s3.upload_part, s3.abort_upload):
+                return True
+            if other["op"] == "list_multipart_uploads":
+                return operation != s3.upload_part
+            return other["args"].get("UploadId") == arguments[0]
 
         def apply(state):
             if not state.has_bucket and operation not in (s3.create_bucket, s3.delete_bucket):
                 return []
-            return [after for said, after in operation(state, *arguments) if answer in (None, said)]
+            return [after for said, after in operation(state, *arguments) if answer in (None, said) and is_in_order(after)]
 
         if not self.lacks_bucket(call, key):
-            self.steps[call["args"]["Bucket"], key].append(Step(call, apply, "code" in call, answer is None))
+            kind = repr((operation, arguments))
+            self.steps[place].append(Step(call, apply, "code" in call, answer is None, kind, bears_on))
 
     def lacks_bucket(self, call, key):
         if lacks := call.get("code") in NO_BUCKET or call.get("status") == 403:
@@ -152,8 +182,15 @@ class Check:
     def copy_object(self, call, args, reply):
         etag = (reply or {}).get("CopyObjectResult", {}).get("ETag") or args.get("CopySourceIfMatch")
         if self.read_source(call, args, etag):
-            shown = {etag for _, etag in self.shown[args["Bucket"], args["Key"]]} - {MARKER}
-            self.save(call, args, reply, [etag] if etag else [*shown, SOME_ETAG])
+            self.save(call, args, reply, [etag] if etag else [*self.etags_of_copy(args), SOME_ETAG])
+
+    def etags_of_copy(self, args):
+        """If its answer was lost: those that its source may have had, and that were seen at its destination."""
+        places = {(args["CopySource"]["Bucket"], args["CopySource"]["Key"])}
+        while more := {source for place in places for source in self.sources[place]} - places:
+            places |= more
+        shown = {etag for _, etag in self.shown[args["Bucket"], args["Key"]]}
+        return shown & {etag for place in places for etag in self.sent[place]}
 
     def read_source(self, call, args, etag):
         """Whether the call's outcome is the destination's to explain."""
