@@ -16,7 +16,7 @@ const ALLOWANCE: Duration = Duration::from_millis(200);
 const THROTTLED_ALLOWANCE: Duration = Duration::from_millis(10);
 const BURST_MS: u64 = 500;
 
-/// How long after its last offence a peer is throttled. A throttled member can still vote in a quiet ring.
+/// How long a peer is throttled after its last offence, or a server after the last that was not tolerated. A throttled member can still vote in a quiet ring.
 const THROTTLE: Duration = Duration::from_secs(10);
 
 /// Offences a second, by one server. A ring with more than f liars can make honest servers disagree on what is valid, a
@@ -94,7 +94,7 @@ impl Accounts {
             Peer::Client(link) => self.welcomed.contains_key(&link),
             Peer::Server(server) => {
                 let offences = self.offences.entry(server).or_default();
-                let is_tolerated = offences.is_open(now) && !self.throttled.contains(now, peer);
+                let is_tolerated = offences.is_open(now);
                 offences.spend(now, is_tolerated.into(), TOLERATED_OFFENCES);
                 !is_tolerated
             }

@@ -171,6 +171,16 @@ fn a_server_that_is_blamed_a_few_times_a_second_keeps_its_share() {
     }
 }
 
+/// A server that was paused reads the offences of many seconds at once.
+#[test]
+fn a_burst_of_offences_is_forgiven_though_a_few_a_second_follow() {
+    let mut admission = admission();
+    (0..100).for_each(|_| admission.observe(START, &caught(PRIMARY)));
+    let seconds = |count| START + Duration::from_secs(count);
+    (1..=11).for_each(|second| admission.observe(seconds(second), &caught(PRIMARY)));
+    assert!(!admission.is_limited(seconds(11), admission.account(seconds(11), PRIMARY)));
+}
+
 #[test]
 fn strangers_share_one_allowance_and_leave_newcomers_and_users_theirs() {
     let mut admission = admission();
