@@ -16,6 +16,11 @@ use crate::yard::{RECEIPT_LIFETIME, Yard};
 const TICK: Duration = Duration::from_millis(50);
 const STEPS: usize = 256;
 
+/// The disk refuses to discard its newest chunks until it has indexed them, which it begins when the ring is left.
+/// So a scan that left chunks behind is repeated after a pause, up to this many times.
+const RESCANS: u32 = 3;
+const RESCAN_PAUSE: Duration = Duration::from_secs(5);
+
 #[derive(Default)]
 pub struct Clearance {
     rings: BTreeMap<RingId, LeftRing>,
@@ -30,13 +35,16 @@ struct LeftRing {
     /// The last chunk that was looked at. `None` once all have been.
     after: Option<ChunkId>,
     handoff: Handoff,
+    /// Offered to the disk in the last poll.
+    discarded: Vec<ChunkId>,
+    has_leftovers: bool,
+    rescans: u32,
+    scans_from: Instant,
 }
 
 impl Clearance {
     pub fn begin(&mut self, committee: &Arc<Committee>) {
-        let after = Some(ChunkId { project: committee.range.start.project, hash: Hash::default() });
-        let left = LeftRing { committee: Arc::clone(committee), after, handoff: Handoff::default() };
-        self.rings.insert(committee.ring, left);
+        self.rings.insert(committee.ring, LeftRing::new(Arc::clone(committee), 0, Instant::default()));
     }
 
     /// For a ring that we are joining again.
@@ -57,14 +65,22 @@ impl Clearance {
         let next = self.rings.iter_mut().min_by_key(|(ring, _)| **ring <= self.polled_last);
         let Some((&ring, left)) = next.filter(|_| self.next_tick <= now.instant) else { return };
         (self.polled_last, self.next_tick) = (ring, now.instant + TICK);
-        let mut spent = if left.handoff.has_room() { left.scan(now, yard) } else { Vec::new() };
+        left.has_leftovers |= left.discarded.drain(..).any(|chunk| yard.shelf.disk.keeps(&chunk));
+        let may_scan = left.handoff.has_room() && left.scans_from <= now.instant;
+        let mut spent = if may_scan { left.scan(now, yard) } else { Vec::new() };
         let announced = yard.seats.directory.announcements.get(&ring).map(|it| &it.committee);
         let newest = announced.filter(|it| it.epoch > left.committee.epoch).unwrap_or(&left.committee);
         spent.extend(left.handoff.poll(now.instant, newest, out));
         // A project that goes on in another ring of ours is left to that ring's census.
         spent.retain(|chunk| yard.seats.collector(chunk.project).is_none());
-        out.extend(spent.into_iter().map(|chunk| Action::Write(Write::Discard(chunk, Time(u64::MAX)))));
-        if left.after.is_none() && left.handoff.is_idle() {
+        out.extend(spent.iter().map(|chunk| Action::Write(Write::Discard(*chunk, Time(u64::MAX)))));
+        left.discarded = spent;
+        if left.after.is_some() || !left.handoff.is_idle() || !left.discarded.is_empty() {
+            return;
+        }
+        if left.has_leftovers && left.rescans < RESCANS {
+            *left = LeftRing::new(Arc::clone(&left.committee), left.rescans + 1, now.instant + RESCAN_PAUSE);
+        } else {
             self.rings.remove(&ring);
             out.push(Action::Notice(Notice::Rare(ring, "deleted its content")));
         }
@@ -76,6 +92,12 @@ impl Clearance {
 }
 
 impl LeftRing {
+    fn new(committee: Arc<Committee>, rescans: u32, scans_from: Instant) -> Self {
+        let after = Some(ChunkId { project: committee.range.start.project, hash: Hash::default() });
+        let (handoff, discarded, has_leftovers) = Default::default();
+        Self { committee, after, handoff, discarded, has_leftovers, rescans, scans_from }
+    }
+
     /// Looks at the next chunks on the disk. Hands off those of uploads, and gives the rest.
     fn scan(&mut self, now: Now, yard: &Yard) -> Vec<ChunkId> {
         let Some(after) = self.after else { return Vec::new() };

@@ -26,6 +26,8 @@ pub enum Job {
     Write(Write),
     /// The place of a chunk that was discarded.
     Free(Place),
+    /// Has all the lane's chunks indexed now, since only an indexed chunk can be discarded.
+    Index,
     Sync(Ticket),
     /// A sync that the scribe asks for.
     Confirm(Sender<()>),
@@ -43,6 +45,7 @@ pub struct Lane {
     unsynced_nodes: bool,
     /// Waiting for the next commit.
     ticket: Option<Ticket>,
+    must_index: bool,
     confirms: Vec<Sender<()>>,
     checkpoints: Vec<Chore>,
 }
@@ -69,6 +72,7 @@ impl Lane {
             unsynced_bytes: 0,
             unsynced_nodes: false,
             ticket: None,
+            must_index: false,
             confirms: Vec::new(),
             checkpoints: Vec::new(),
         }
@@ -83,6 +87,7 @@ impl Lane {
                 match job {
                     Job::Write(write) => self.write(write)?,
                     Job::Free(place) => freed.push(place),
+                    Job::Index => self.must_index = true,
                     Job::Sync(ticket) => self.ticket = Some(ticket),
                     Job::Confirm(confirm) => self.confirms.push(confirm),
                     Job::Checkpoint(ticket, snapshots) => {
@@ -94,7 +99,11 @@ impl Lane {
                     queue.release(UNSYNCED_BYTES);
                 }
             }
-            if self.ticket.is_some() || !self.confirms.is_empty() || !self.checkpoints.is_empty() {
+            if self.must_index
+                || self.ticket.is_some()
+                || !self.confirms.is_empty()
+                || !self.checkpoints.is_empty()
+            {
                 self.commit()?;
             }
             self.packer.flush()?;
@@ -151,7 +160,8 @@ impl Lane {
         if let Some(ticket) = self.ticket.take() {
             (self.shared.report)(Completion::Synced(self.part, ticket));
         }
-        for chore in self.packer.synced().map(Chore::Index).into_iter().chain(self.checkpoints.drain(..)) {
+        let packed = self.packer.synced(std::mem::take(&mut self.must_index));
+        for chore in packed.map(Chore::Index).into_iter().chain(self.checkpoints.drain(..)) {
             // If the background thread has stopped, it has reported why.
             self.chores.send(chore).ok();
         }

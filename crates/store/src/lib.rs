@@ -165,6 +165,7 @@ impl Store {
             Write::Abandon(ring) => {
                 self.shared.nodes.leave(*ring);
                 kept.with_pins(|pins| pins.release(*ring, Time(u64::MAX)));
+                self.queues.iter().for_each(|(_, queue)| queue.push(Job::Index, 0, true));
             }
             Write::Record(_) | Write::Mark | Write::Forget | Write::Shred | Write::Scrubbed(_) => {}
         }

@@ -106,7 +106,7 @@ impl<F: Files> Scribe<F> {
             Job::Write(write) => self.write(write),
             Job::Sync(ticket) => self.ticket = Some(ticket),
             Job::Checkpoint(..) => self.plan.extend([Stage::Begin, Stage::Stow, Stage::Ask(Step::Pass(job))]),
-            Job::Free(_) | Job::Confirm(_) => self.plan.push_back(Stage::Ask(Step::Pass(job))),
+            Job::Free(_) | Job::Index | Job::Confirm(_) => self.plan.push_back(Stage::Ask(Step::Pass(job))),
         }
     }
 

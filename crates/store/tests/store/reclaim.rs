@@ -123,3 +123,18 @@ fn a_rebuilt_index_says_that_it_has_lost_the_leases() {
     std::fs::remove_dir_all(server.path("index")).unwrap();
     assert_eq!(server.start().store.kept(&id).unwrap().lease, Some(Kept::LOST_LEASE));
 }
+
+#[test]
+fn the_newest_chunks_of_an_abandoned_ring_can_be_discarded() {
+    let server = Server::new(Role::Primary);
+    let running = server.start();
+    for (part, number) in [Part::Ring, Part::Tree, Part::Depot].into_iter().zip(0..) {
+        let (id, bytes) = nth(number);
+        running.store.write(part, Write::Chunk(id, bytes));
+    }
+    running.store.write(Part::Ring, Write::Abandon(RING));
+    wait_until(|| {
+        (0..3).for_each(|number| running.discard(number));
+        running.readable().is_empty()
+    });
+}

@@ -323,14 +323,15 @@ impl Packer {
         Ok((self.synced < self.flushed).then_some(file))
     }
 
-    /// Takes note that the pack was synced. Returns what should now be indexed.
-    pub fn synced(&mut self) -> Option<Packed> {
+    /// Takes note that the pack was synced. Returns what should now be indexed: nothing until a batch has
+    /// gathered, unless `must_index`.
+    pub fn synced(&mut self, must_index: bool) -> Option<Packed> {
         self.synced = self.flushed;
         let (writer, (_, first)) = self.writer.as_ref().zip(self.unindexed.first())?;
         let (pack, end) = (writer.number, writer.length);
         let is_due =
             self.unindexed.len() >= UNINDEXED_CHUNKS || end - u64::from(first.offset) >= UNINDEXED_BYTES;
-        if !is_due && end < PACK_BYTES {
+        if !must_index && !is_due && end < PACK_BYTES {
             return None;
         }
         let is_last = end >= PACK_BYTES;
