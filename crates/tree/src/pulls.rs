@@ -26,7 +26,8 @@ const LARGE_CHUNK_TIME: Duration = Duration::from_millis(60);
 /// What the last source is allowed.
 const LAST_PATIENCE: Duration = Duration::from_secs(3);
 
-/// A copy draws on this many sources at once.
+/// A copy draws on this many sources at once. Each chunk is asked of the one with the fewest answers to give, so a
+/// slow source holds only its share of the copy's window.
 const COPY_STRIPES: usize = 3;
 
 /// `W` is whoever waits for a chunk.
@@ -36,6 +37,8 @@ pub struct Pulls<W> {
     timers: BTreeSet<(Instant, ChunkId)>,
     hedges: Hedges,
     standings: BTreeMap<ServerId, Standing>,
+    /// How many of the running pulls each source has yet to answer.
+    unanswered: BTreeMap<ServerId, usize>,
     waiting: usize,
 }
 
@@ -63,8 +66,8 @@ pub struct Failure<W> {
 
 impl<W> Pulls<W> {
     pub fn new(purpose: Purpose) -> Self {
-        let (pulls, timers, standings) = Default::default();
-        Self { purpose, pulls, timers, hedges: Hedges::for_server(), standings, waiting: 0 }
+        let (pulls, timers, standings, unanswered) = Default::default();
+        Self { purpose, pulls, timers, hedges: Hedges::for_server(), standings, unanswered, waiting: 0 }
     }
 
     pub fn waiting(&self) -> usize {
@@ -102,6 +105,7 @@ impl<W> Pulls<W> {
         let Pull { asks, timer, .. } = self.pulls.get_mut(&chunk)?;
         let nth = asks.iter().position(|ask| ask.source == from && !ask.answered)?;
         asks[nth].answered = true;
+        self.unanswered.entry(from).and_modify(|count| *count = count.saturating_sub(1));
         match bytes {
             Some(bytes) if Hash::of_bytes(&bytes) == chunk.hash => {
                 for overtaken in asks[..nth].iter().filter(|ask| !ask.answered) {
@@ -130,6 +134,9 @@ impl<W> Pulls<W> {
         let pull = self.pulls.remove(&chunk).expect("only a pull that runs is ended");
         self.timers.remove(&(pull.wake, chunk));
         self.waiting -= pull.waiters.len();
+        for ask in pull.asks.iter().filter(|ask| !ask.answered) {
+            self.unanswered.entry(ask.source).and_modify(|count| *count = count.saturating_sub(1));
+        }
         pull
     }
 
@@ -178,15 +185,17 @@ impl<W> Pulls<W> {
         for source in sources.iter().filter(|source| self.hedges.is_silent(now, **source)) {
             self.standings.entry(*source).or_default().doubt(now);
         }
-        let stripe = usize::from(chunk.hash.0[0]) % stripes;
         let unasked =
             sources.iter().enumerate().filter(|(_, source)| asks.iter().all(|ask| ask.source != **source));
         let (_, &source) = unasked.min_by_key(|&(at, source)| {
             // A doubted source is probed only if the pull can leave it again soon.
             let avoided = (self.standings.get(source))
                 .is_some_and(|it| it.is_avoided(now) || it.is_doubted() && !self.hedges.has_token());
-            (turn.is_liar(*source), avoided, at != stripe)
+            let load =
+                if at < stripes { self.unanswered.get(source).copied().unwrap_or(0) } else { usize::MAX };
+            (turn.is_liar(*source), avoided, load)
         })?;
+        *self.unanswered.entry(source).or_default() += 1;
         self.standings.entry(source).or_default().asked(now);
         let patience = if asks.len() + 1 < sources.len() { patience } else { LAST_PATIENCE };
         let wake = self.hedges.asked(timer, source, now + turn.place.round_trip(source), patience);

@@ -1,6 +1,7 @@
 //! Copies of a whole state.
 
 use std::sync::atomic::Ordering;
+use std::time::Duration;
 
 use keel_machine::{Disk, Event, Snapshot};
 use keel_proof::content::{CHUNK_BYTES, Chunk, ChunkId, Content, DistinctWalk, Visited};
@@ -120,6 +121,30 @@ fn nodes_left_by_a_broken_copy_do_not_vouch_for_their_content() {
     world.silence(&[]);
     world.restart(MEMBER);
     copy(&mut world, false);
+}
+
+/// How long a wiped member takes to copy 20,000 small files, if one source sends its chunks this late.
+fn time_to_copy(delay: Duration) -> Duration {
+    let mut world = World::new(1);
+    for batch in 0..20 {
+        let names = (0..1000).map(|file| format!("file {batch} {file}"));
+        let entries = names.map(|name| world.saving(&name, name.as_bytes())).collect();
+        world.certify(entries);
+    }
+    world.wipe(MEMBER);
+    world.meddler = Box::new(move |from, _, message| {
+        let is_chunks = matches!(between_holders(message), Some(ToHolder::Chunks(..)));
+        Some(if is_chunks && from == ServerId(0) { delay } else { ms(0) })
+    });
+    let began = world.now().instant;
+    copy(&mut world, false);
+    world.now().instant.since(began)
+}
+
+#[test]
+fn a_source_that_answers_just_in_time_gets_little_of_a_copy() {
+    let [prompt, slowed] = [ms(0), ms(1400)].map(time_to_copy);
+    assert!(slowed < prompt + ms(4000), "{slowed:?} in place of {prompt:?}");
 }
 
 /// 1.2 MB of chunks that make up a well-formed file of 3 GB.
