@@ -1,7 +1,9 @@
 //! The kernel's TCP over the links that need namespaces. A machine that cannot make them must say why.
 
+use std::fs;
 use std::io::{Read, Write};
 use std::net::{Shutdown, TcpListener, TcpStream, UdpSocket};
+use std::os::unix::fs::MetadataExt;
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -65,6 +67,16 @@ fn carried(shaper: &Shaper, link: Link) -> Carriage {
     links.into_iter().find(|(name, _)| *name == format!("{link:?}")).unwrap().1
 }
 
+/// Other tests of this process may be making namespaces, each of which has a name for a moment.
+#[test]
+fn namespaces_leave_no_name_behind() {
+    let Some(hosts) = hosts() else { return };
+    let identity = |path| fs::metadata(path).ok().map(|it| (it.dev(), it.ino()));
+    let named =
+        Vec::from_iter(fs::read_dir("/run/netns").unwrap().map(|name| identity(name.unwrap().path())));
+    assert!(hosts.values().all(|host| !named.contains(&Some(identity(host.path()).unwrap()))));
+}
+
 #[test]
 fn shaped_packets_are_never_early() {
     let Some((hosts, _shaper)) = shaped("") else { return };
@@ -122,13 +134,15 @@ fn tc_limits_delays_and_loses_as_the_table_says() {
         Ok(netem) => netem,
         Err(error) => return assert!(error.to_string().contains("Unknown device type"), "{error:#}"),
     };
-    for (from, to) in [(A, B), (PRIMARY_AT_A, A), (B, PRIMARY_AT_C), (PRIMARY_AT_C, PRIMARY_AT_A)] {
-        transfer(&hosts, from, to, 10_000);
+    for from in hosts.keys() {
+        hosts.keys().filter(|to| *to != from).for_each(|to| _ = transfer(&hosts, *from, *to, 10_000));
     }
-    assert_eq!(
-        netem.delay_and_loss(2, 0, BEFORE_THE_RUN),
-        "tc qdisc replace dev to0 root netem delay 15500us loss 0.100000% limit 1000000"
-    );
+    for (from, to) in [(0, 2), (2, 0)] {
+        assert_eq!(
+            netem.delay_and_loss(from, to, BEFORE_THE_RUN),
+            format!("tc qdisc replace dev to{to} root netem delay 15500us loss 0.100000% limit 1000000")
+        );
+    }
     let is_missing = |error: anyhow::Error| assert!(format!("{error:#}").contains("qdisc"), "{error:#}");
     match netem.limit_rates(BEFORE_THE_RUN) {
         Ok(()) => assert!(transfer(&hosts, B, PRIMARY_AT_A, 1_000_000) >= Duration::from_millis(490)),
