@@ -6,6 +6,9 @@
 //! - At once, with a token. Sixteen answers earn one, so these hedges stop when the answers do.
 //! - Without a token, after a wait that doubles with each such hedge. As with TCP's retransmission timer, the
 //!   doubled wait carries over to later requests, until an answer shows that a shorter one will do.
+//!
+//! A server that answers other requests meanwhile is probably busy, and the other servers may be too. The requests
+//! that wait for such a server leave it one at a time, until they have been late for a second.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -19,9 +22,14 @@ pub(crate) const PRICE: u32 = 16;
 const RESERVE: u32 = 64 * PRICE;
 
 /// A request's first wait is within these bounds, beyond what the network takes.
-const SHORTEST_WAIT: Duration = Duration::from_millis(250);
+const SHORTEST_WAIT: Duration = Duration::from_millis(150);
 const LONGEST_FIRST_WAIT: Duration = Duration::from_secs(2);
+/// Its later waits are within these.
+const SHORTEST_LATER_WAIT: Duration = Duration::from_millis(500);
 const LONGEST_WAIT: Duration = Duration::from_secs(8);
+
+/// How long a late request stays with a busy server. Without a limit, a server could keep it by answering others.
+const LONGEST_HOLD: Duration = Duration::from_secs(1);
 
 /// How many tokens one request may use.
 const TOKENS_EACH: u32 = 2;
@@ -33,17 +41,20 @@ pub struct Hedges {
     first_wait: Duration,
     /// When each server that owes an answer begins to count as silent.
     silent_at: BTreeMap<ServerId, Instant>,
+    /// When the next request may leave a busy server without a token.
+    next_turn: Instant,
 }
 
 /// The hedges of one request.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default)]
 pub struct HedgeTimer {
     wait: Duration,
     tokens: u32,
     /// Whether the last of those tokens is set aside, and not yet used.
     holds_token: bool,
     waits: u32,
-    /// For the server that was asked last: from when a token may be used, and from when none is needed.
+    /// The server that was asked last, from when a token may be used, and from when its answer is overdue.
+    server: ServerId,
     late_at: Instant,
     overdue_at: Instant,
 }
@@ -55,8 +66,7 @@ impl Hedges {
     }
 
     pub fn begin(&self) -> HedgeTimer {
-        let (wait, never) = (self.first_wait.max(SHORTEST_WAIT), Instant::default());
-        HedgeTimer { wait, tokens: 0, holds_token: false, waits: 0, late_at: never, overdue_at: never }
+        HedgeTimer { wait: self.first_wait.max(SHORTEST_WAIT), ..HedgeTimer::default() }
     }
 
     /// Notes that a server was asked, that its answer is `expected` by then, and that it is late after a further
@@ -68,6 +78,7 @@ impl Hedges {
         expected: Instant,
         slack: Duration,
     ) -> Instant {
+        timer.server = server;
         (timer.late_at, timer.overdue_at) = (expected + slack, expected + slack.max(timer.wait));
         let silent_at = self.silent_at.entry(server).or_insert(timer.overdue_at);
         *silent_at = timer.overdue_at.min(*silent_at);
@@ -85,8 +96,10 @@ impl Hedges {
 
     /// Allows a hedge now, or says when one will be allowed.
     pub fn hedge(&mut self, now: Instant, timer: &mut HedgeTimer) -> Result<(), Instant> {
-        if now >= timer.overdue_at {
-            (timer.wait, timer.waits) = ((2 * timer.wait).min(LONGEST_WAIT), timer.waits + 1);
+        let wait_ends = self.wait_ends(timer);
+        if now >= wait_ends {
+            timer.wait = (2 * timer.wait).clamp(SHORTEST_LATER_WAIT, LONGEST_WAIT);
+            (timer.waits, self.next_turn) = (timer.waits + 1, now + SHORTEST_WAIT);
             // One slow server may be a liar. Two in a row are a sign that all are slow.
             if timer.waits > 1 {
                 self.first_wait = self.first_wait.max(timer.wait).min(LONGEST_FIRST_WAIT);
@@ -94,9 +107,16 @@ impl Hedges {
         } else if timer.is_late(now) && self.set_token_aside(timer) {
             timer.holds_token = false;
         } else {
-            return Err(timer.overdue_at);
+            return Err(wait_ends);
         }
         Ok(())
+    }
+
+    /// From when an overdue request needs no token: once its server is silent, its turn has come, or its hold is over.
+    fn wait_ends(&self, timer: &HedgeTimer) -> Instant {
+        let released = self.next_turn.min(timer.late_at + LONGEST_HOLD);
+        let silent_at = self.silent_at.get(&timer.server).copied().unwrap_or(released);
+        timer.overdue_at.max(released.min(silent_at))
     }
 
     /// A request got a good answer, which took this much longer than expected.

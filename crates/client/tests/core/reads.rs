@@ -209,10 +209,11 @@ fn a_silent_server_is_hedged_then_avoided_then_probed() {
 
 #[test]
 fn a_late_server_keeps_its_place_while_the_others_are_late_too() {
-    let (ring, _, two, mut stage) = two_versions();
+    let (mut ring, _, _, mut stage) = two_versions();
     let first = stage.read(&ring, PLAIN).0;
     for _ in 0..7 {
-        assert_eq!(stage.read(&ring, Recency::NEVER_BACKWARD).0, first);
+        let two = ring.certify(stage.now.time, None);
+        assert_eq!(stage.read(&ring, PLAIN).0, first);
         stage.wait();
         let (next, read) = stage.asked();
         stage.pass(Duration::from_millis(500));
@@ -245,15 +246,32 @@ fn hedges_within(millis: u64, answered: usize, talking: bool) -> usize {
 #[test]
 fn only_answers_earn_early_hedges_whether_the_server_is_busy_or_silent() {
     for talking in [true, false] {
-        assert_eq!([0, 15, 48].map(|answered| hedges_within(240, answered, talking)), [0, 0, 3]);
+        assert_eq!([0, 15, 48].map(|answered| hedges_within(140, answered, talking)), [0, 0, 3]);
     }
 }
 
 #[test]
-fn no_server_can_keep_a_read_for_long_whatever_the_budget() {
-    for talking in [true, false] {
-        assert_eq!(hedges_within(300, 0, talking), 1000);
+fn a_busy_server_costs_few_hedges_but_cannot_keep_a_read_for_long() {
+    assert!((1..100).contains(&hedges_within(1000, 0, true)));
+    assert_eq!(hedges_within(1200, 0, true), 1000);
+}
+
+#[test]
+fn a_silent_server_is_left_by_every_read_whatever_the_budget() {
+    assert_eq!(hedges_within(200, 0, false), 1000);
+}
+
+/// Every `keel` command is a new client, with no token.
+#[test]
+fn a_new_clients_only_read_leaves_a_server_within_200_ms_whatever_else_it_says() {
+    let (ring, _, _, mut stage) = two_versions();
+    let first = stage.read(&ring, PLAIN).0;
+    stage.tag = Tag(0);
+    for _ in 0..19 {
+        stage.reply(first, Reply::Declined(Declined::NoContent));
+        stage.pass(Duration::from_millis(10));
     }
+    assert_ne!(stage.asked().0, first);
 }
 
 /// Counts the requests of one read that nobody answers. Its nth request is refused at once if `refuses(n)`.
@@ -295,7 +313,7 @@ fn once_all_servers_are_slow_later_reads_wait_longer_until_one_is_answered_promp
     assert_eq!(requests_of_a_failed_read(&mut stage, &ring, |_| false), 6);
     assert!(requests_of_a_failed_read(&mut stage, &ring, |_| false) <= 4);
 
-    for wait_ms in [2000, 250] {
+    for wait_ms in [2000, 150] {
         stage.start(latest(&ring, Recency::NEVER_BACKWARD));
         let Some((server, Message::Tree(ToTree::Read(read)))) = stage.sent().pop() else { panic!("no read") };
         let wait = stage.core.deadline().unwrap().since(stage.now.instant);
