@@ -77,6 +77,14 @@ fn a_secondary_that_replays_or_feeds_late_slows_no_reader_of_its_child() {
     }
 }
 
+/// The follower at the site without a member tries the liar again from time to time, and must then return to a far member.
+#[test]
+fn a_follower_that_leaves_a_parent_asks_the_next_for_its_blocks_at_once() {
+    let trial = CacheTrial { victims: Victims::First(1), harm: Harm::Attack(Attack::Lie) };
+    let figures = trial.run("miami", Duration::from_secs(13), 2);
+    assert!(trial.is_met_by(figures), "{figures:?}");
+}
+
 /// A tenth of a second's work for the leader's processor, and as much for its link, arrives at once.
 #[test]
 fn finite_links_and_processors_each_delay_a_burst_and_replay_exactly() {

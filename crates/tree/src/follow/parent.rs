@@ -164,6 +164,10 @@ impl Parent {
         self.shun(turn, self.server, offence);
         let forgiven = |elder: &&ServerId| self.forgiven_at(turn, **elder).max(turn.now.instant);
         self.adopt(*self.elders.iter().min_by_key(forgiven).expect("a ring has other members"));
+        // The rest spares a parent repeated requests. Among shunned elders it also slows our going round.
+        if !self.shuns(turn, self.server) {
+            self.mend_rests_until = turn.now.instant;
+        }
     }
 
     fn adopt(&mut self, server: ServerId) {
