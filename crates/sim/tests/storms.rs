@@ -23,9 +23,9 @@ fn threads() -> usize {
 
 #[test]
 fn no_storm_breaks_a_promise() {
-    let summary = batch(0..160, Faults::Any, threads(), |_, _| {});
+    let summary = batch(0..180, Faults::Any, threads(), |_, _| {});
     assert!(summary.failures.is_empty(), "{:#?}", summary.failures);
-    assert!(summary.updates >= 160 * 200);
+    assert!(summary.updates >= 180 * 200);
     PATHS.iter().for_each(|path| assert!(summary.rare.contains_key(path), "no seed {path}:\n{summary}"));
 }
 
