@@ -1,6 +1,6 @@
 # Bounding a read
 
-**Decided:** a read moves past a late server only with a token that answers have earned, or after a wait that doubles from 250 ms. A server whose answer
+**Decided:** a read moves past a late server only with a token that answers have earned, or after a wait: 150 ms at first, and then doubling from 500 ms. A server whose answer
 is overdue is passed over by every read until it speaks. The code is in `machine/src/hedges.rs` and `client/src/core/search.rs`, whose first comment adds up the bound:
 **at most 9 requests in a read's 10 s however late servers are, and 22 if they refuse it.** This supersedes the budget in [reading past bad caches](reading-past-bad-caches.md).
 
@@ -41,11 +41,23 @@ Two rows of `cargo xtask sim caches` missed their bar of 200 ms at first. These 
 Our guess was that the reserve was too small, and it was wrong. Listing the slow reads showed two bursts. A spare that began to serve had earned no tokens for its own pulls.
 Servers are few, so they may start with some. And one lucky probe gave a slow follower all its readers back, a dozen of whom then needed the one token that was left.
 
-**One row now misses, in one seed of ten:** "1 of 4: Lie", in its time until followers are current. Its reads meet their bar. Twelve seconds after it had left the liar, the follower
-at the site without a member stood still once for about 180 ms, while the ring went on. That is about what it would cost to mend a push that overtook another. We did not confirm
-that, and all ten seeds passed before this change.
+**One row then missed, in one seed of ten:** "1 of 4: Lie", in its time until followers are current. We guessed that a push had overtaken another, and that was wrong.
+A trace showed the follower at the site without a member trying a nearer parent, leaving it, and then waiting out the 100 ms between two requests for blocks before it asked the
+far member again. That rest is now waived for a new parent that is not shunned (`tree/src/follow/parent.rs`). The fault was older than the hedges, which only changed the seed's course.
+
+## The first wait, and a busy server
+
+The first wait was 250 ms at first, whatever the server did. A review found that weaker than the design before it in two ways:
+
+| | before | a flat 250 ms | now |
+|---|---|---|---|
+| a new client leaves a silent cache after | about 40 ms | 250 ms, over the bar of 200 | 150 ms |
+| of 1,000 reads at a server that is still answering others, those hedged within 1 s | under 100 | all | under 100 |
+
+Every `keel` command is a new client. A first token for each would be the free hedge again, so we shortened the first wait and left the later ones, which keeps the bound of 9.
+Holding every read at a busy server for 1 s would let a cache hold a new client that long, by sending it anything at all. So one read in 150 ms may leave a busy server, and the rest wait for up to 1 s.
 
 ## The price
 
-A new client has no token, so a silent cache costs its first read 250 ms in place of about 40. A read that is refused for seconds on end may now pause for up to 2 s, where it paused for 1 s.
+A new client has no token, so a silent cache costs its first read 150 ms in place of about 40. A read that is refused for seconds on end may now pause for up to 2 s, where it paused for 1 s.
 The run with 1,200 clients has not been repeated with this design alone.

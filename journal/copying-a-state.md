@@ -23,6 +23,10 @@ synced. The copy now writes it again, and the disk drops the duplicate.
 Nodes come from one source, which pins its state. Content needs no pin, so it comes from the three nearest members at
 once. A source gives secondaries at most 64 MB/s together, and primaries 512. Both figures are guesses.
 
+Chunks used to be dealt to those three by their hashes. A source that answered just inside its 1.5 s then filled the window, and the other two stood idle.
+Each chunk is now asked of the source with the fewest answers to give (`tree/src/pulls.rs`). **Not solved:** the one source of the nodes can still take 2 s over
+each window of 8,192.
+
 ## Copies that take hours
 
 Three things were changed for large rings (3ae3ca2). They were found by reading the code; the old way was not timed.

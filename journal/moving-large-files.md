@@ -227,7 +227,8 @@ The leaver waits for a quorum, and gives up after 60 s without progress. Meanwhi
 before its scan has reached a chunk hands nothing off; one holder among the leavers is enough. Such an upload fails with a true error, and nothing saved is lost.
 
 **What failed:** this passed in the simulator and not with real servers, which handed off only 36 MiB of about 38. The real store listed a chunk only once it was indexed, and it
-indexes every 32 MiB. The simulated disk listed everything. Now the store does too. It still cannot discard a chunk that is not indexed, so a leaver keeps that tail.
+indexes every 32 MiB. The simulated disk listed everything. Now the store does too. It cannot discard a chunk that is not indexed, so a leaver kept that tail.
+Now leaving a ring has the store index everything, and the leaver scans again 5 s later if chunks stayed. We did not have the store remember refused discards, since a late one could meet a new write of the same chunk.
 
 ## An upload beside a liar
 

@@ -69,6 +69,10 @@ Our wrong guesses:
 - We expected the danger in what an attacker sends. The worst flood sent under 1 MB/s, and the cost was in the replies.
 - We first throttled a server at its first offence. But a ring that is taken over can make honest servers take each other for
   liars, and would then have slowed them in every other ring. Now 100 offences a second are tolerated.
+  The first rule also made the lab's test of a forked ring fail now and then, after 200 s: the members throttled the two colluders once they had convicted them, and the rings
+  stalled before the fork had made two versions. With that rule put back, one of the first four runs failed so. Without it, none of over 40 did.
+- A throttled server's every offence used to renew its throttle. So one burst, and then an offence every few seconds, would have throttled an honest server for ever. Only offences
+  beyond the tolerated rate renew it now.
 - The allowance for new connections first covered any message. Once requests had a price, a stranger who reconnected could have kept it in
   debt, and held up every user's introduction. Now it covers only cheap messages.
 
