@@ -23,6 +23,9 @@ use crate::{Account, Error, Prepared, Recency, Trouble, User, WHOLE};
 /// A member that fell behind in an upload may have all of it still to fetch, at 5 MB a second.
 const BYTES_A_SECOND: u64 = 5_000_000;
 
+/// An upload that takes longer than this asks whether its user may write at all.
+const CHECK_RIGHT_AFTER: Duration = Duration::from_secs(2);
+
 /// Content that is ready to be saved in the project for which it was staged.
 #[derive(Clone, Debug)]
 pub struct Staged {
@@ -80,10 +83,23 @@ impl User {
         if start.len() as u64 <= CHUNK_BYTES {
             return Ok(Staged::of_chunk(start.into()));
         }
-        match self.stock(key, start, source).await {
+        let stocked = tokio::select! {
+            stocked = self.stock(key, start, source) => stocked,
+            denial = self.denial(key) => return Err(denial),
+        };
+        match stocked {
             Ok(content) => self.claim(key, content).await,
             Err(error) => Err(self.explain(key, error).await),
         }
+    }
+
+    /// Ends only on proof that the user may not write. Members may be slow to tell that to a user without rights.
+    async fn denial(&self, key: &Key) -> Error {
+        tokio::time::sleep(CHECK_RIGHT_AFTER).await;
+        if self.right(key.project, Recency::Fresh).await.is_ok_and(|right| right < Some(Right::Write)) {
+            return Error::Refused(Refusal::Denied);
+        }
+        std::future::pending().await
     }
 
     /// A file that changes or vanishes meanwhile is an error, never a mix of two versions.
