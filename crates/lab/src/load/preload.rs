@@ -27,7 +27,7 @@ use crate::wan::at_site;
 const SET_UP_PATIENCE: Duration = Duration::from_secs(55);
 
 /// So that a request stays well within its limit.
-const GRANTS_PER_REQUEST: usize = 1000;
+pub(super) const GRANTS_PER_REQUEST: usize = 1000;
 
 /// A large project is filled by one client for each so many files, since one thread signs too slowly.
 const FILES_PER_CLIENT: u32 = 100_000;

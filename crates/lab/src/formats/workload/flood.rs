@@ -16,6 +16,8 @@ pub struct Flood {
     pub megabytes_s: f64,
     /// A client's, to each server. A server has one for each lane.
     pub connections: usize,
+    /// A user makes so many further keys owners of its projects, and its connections use them in turn.
+    pub guests: usize,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -65,7 +67,8 @@ impl Flood {
 
 impl Default for Flood {
     fn default() -> Self {
-        Self { by: Flooder::Stranger, send: Vec::new(), only: None, megabytes_s: 20.0, connections: 100 }
+        let (by, send) = (Flooder::Stranger, Vec::new());
+        Self { by, send, only: None, megabytes_s: 20.0, connections: 100, guests: 0 }
     }
 }
 

@@ -1,5 +1,6 @@
 //! What a flood sends: for each kind, the message that costs a server most for its size.
 
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -26,6 +27,10 @@ pub struct Messages {
     directory: Arc<Directory>,
     /// Signs requests. Only an enrolled attacker's has any rights.
     author: SecretKey,
+    /// Further keys with the author's rights. Each connection's guest signs in the author's place.
+    guests: BTreeMap<PublicKey, SecretKey>,
+    /// The guest of the next connection is first.
+    next_guests: VecDeque<PublicKey>,
     /// The attacker's project at this site, and the ring that holds it.
     project: ProjectId,
     ring: Arc<Committee>,
@@ -45,6 +50,8 @@ impl Messages {
             large: (large_content(), Hash::of_bytes(&large_content())),
             seal: Seal::alone(&author, &ring.statement(Claim::ViewChange { view: View(0), lock: None })),
             nonce: 0,
+            guests: BTreeMap::new(),
+            next_guests: VecDeque::new(),
             directory,
             author,
             project,
@@ -52,17 +59,30 @@ impl Messages {
         }
     }
 
-    pub fn pass(&self, link_key: &PublicKey) -> Pass {
-        Pass::new(&self.author, self.directory.cluster, link_key)
+    pub fn with_guests(self, guests: impl Iterator<Item = SecretKey>) -> Self {
+        let guests = BTreeMap::from_iter(guests.map(|guest| (guest.public(), guest)));
+        Self { next_guests: guests.keys().copied().collect(), guests, ..self }
+    }
+
+    /// For a new connection.
+    pub fn pass(&mut self, link_key: &PublicKey) -> Pass {
+        let guest = self.next_guests.pop_front();
+        self.next_guests.extend(guest);
+        let user = guest.map_or(&self.author, |guest| &self.guests[&guest]);
+        Pass::new(user, self.directory.cluster, link_key)
     }
 
     /// As an honest client's, so that a user is not taken for a stranger.
     pub fn introduction(&mut self, pass: Pass) -> Message {
-        self.read(pass, ProjectId::CATALOG, Query::Right(ProjectId::CATALOG, pass.user), None)
+        let project = if self.guests.is_empty() { ProjectId::CATALOG } else { self.project };
+        self.read(pass, project, Query::Right(project, pass.user), None)
     }
 
     /// `me` is the server that the attacker speaks as.
     pub fn next(&mut self, kind: FloodKind, pass: Pass, me: ServerId) -> Message {
+        if let Some(guest) = self.guests.get(&pass.user) {
+            self.author = guest.clone();
+        }
         let (ring, large) = (self.ring.ring, Key::new(self.readable, LARGE_FILE));
         match kind {
             FloodKind::UnfinishedFrames | FloodKind::Handshakes | FloodKind::Surveys => {

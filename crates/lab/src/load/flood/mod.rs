@@ -11,7 +11,9 @@ use futures_util::future::try_join_all;
 use keel_machine::Instant;
 use keel_machine::flow::RateLimit;
 use keel_net::{Dialled, Endpoint, Frame, random_key};
-use keel_proof::{Condition, Key, Pass, ProjectId, Role, Server, ServerId, SiteId, catalog, encode};
+use keel_proof::{
+    Condition, Key, Pass, ProjectId, Right, Role, SecretKey, Server, ServerId, SiteId, catalog, encode,
+};
 use keel_wire::{FRAME_BYTES, Lane, Message};
 
 use self::messages::{LARGE_FILE, Messages, large_content};
@@ -58,9 +60,7 @@ struct Connection {
 
 /// Gives the attacker its projects, each with one large file.
 pub async fn prepare(plan: &'static Plan) -> Result<()> {
-    if plan.setup.workload.flood.is_none() {
-        return Ok(());
-    }
+    let Some(flood) = &plan.setup.workload.flood else { return Ok(()) };
     let prepare = |site: usize| {
         at_site(plan, site, move || async move {
             let (client, project) = (new_client(plan, site), project_at(plan, site)?);
@@ -85,6 +85,10 @@ pub async fn prepare(plan: &'static Plan) -> Result<()> {
                 .save(&Key::new(project.id, LARGE_FILE), large_content().0, Condition::Always)
                 .await?
                 .saved()?;
+            let grants = Vec::from_iter(guests(plan, flood).map(|guest| (guest.public(), Some(Right::Own))));
+            for grants in grants.chunks(preload::GRANTS_PER_REQUEST) {
+                owner.share(project.id, grants.to_vec()).await?.saved()?;
+            }
             Ok(())
         })
     };
@@ -110,7 +114,8 @@ pub async fn run(plan: &'static Plan, clock: Clock) -> Result<Vec<String>> {
             at_site(plan, site, move || async move {
                 let (project, is_user) = (project_at(plan, site)?, flood.by == Flooder::User);
                 let author = if is_user { project.owner } else { random_key() };
-                let messages = Messages::new(Arc::clone(&plan.directory), author, project.id, is_user);
+                let messages = Messages::new(Arc::clone(&plan.directory), author, project.id, is_user)
+                    .with_guests(guests(plan, flood));
                 let attacker = Attacker { plan, flood, kind, site: SiteId(site as u16), stolen, messages };
                 let here =
                     targets().filter(|seat| seat.site == site).map(|seat| &plan.directory.servers[&seat.id]);
@@ -125,6 +130,10 @@ pub async fn run(plan: &'static Plan, clock: Clock) -> Result<Vec<String>> {
         ));
     }
     Ok(remarks)
+}
+
+fn guests(plan: &Plan, flood: &Flood) -> impl Iterator<Item = SecretKey> {
+    (1..=flood.guests).map(|number| plan.setup.key("flooder", number))
 }
 
 fn project_at(plan: &Plan, site: usize) -> Result<Project> {
