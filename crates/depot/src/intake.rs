@@ -90,7 +90,7 @@ impl Intake {
         let client = Client(link, uploader.tag);
         let result = yard.seats.writer(link, &uploader).and_then(|user| {
             out.push(Action::Notice(Notice::Recognised { link, user }));
-            let upload = Upload { client, user, uploader };
+            let upload = Upload { client, user: user.key, uploader };
             match step {
                 Step::Offer { hashes, source } => self.offer(now, &upload, hashes, source, yard, out),
                 Step::Put { bytes, relays } => put(now, &upload, bytes, &relays, yard, out),

@@ -4,8 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use keel_machine::admission::KnownUser;
 use keel_machine::{Context, Link, Snapshot};
-use keel_proof::{Block, Directory, Epoch, Invalid, ProjectId, PublicKey, Right, RingId, ServerId};
+use keel_proof::{Block, Directory, Epoch, Invalid, ProjectId, Right, RingId, ServerId};
 use keel_proof::{Committee, KeyRange};
 use keel_proof::{Time, Verifier};
 use keel_wire::depot::Uploader;
@@ -128,7 +129,7 @@ impl Seats {
     }
 
     /// The writer behind an upload. A right too new for us to have seen is declined, and the client asks again.
-    pub fn writer(&self, link: Link, uploader: &Uploader) -> Result<PublicKey, Declined> {
+    pub fn writer(&self, link: Link, uploader: &Uploader) -> Result<KnownUser, Declined> {
         let snapshot = self.snapshots.get(&uploader.ring).ok_or(Declined::Behind(None))?;
         let (committee, head) = (snapshot.lineage.committee(), &snapshot.certificate.head);
         let user = self.verifier.pass(committee.cluster, &link.key, &uploader.pass);
@@ -136,11 +137,11 @@ impl Seats {
         if uploader.epoch < committee.epoch || !self.shares(self.me, uploader.ring, uploader.project) {
             return Err(Declined::NotHere(snapshot.lineage.since(uploader.epoch).to_vec()));
         }
-        match snapshot.state.right(uploader.project, &user) {
-            Ok(right) if right >= Some(Right::Write) => Ok(user),
-            Ok(_) => Err(Declined::NotWriter),
-            Err(_) => Err(Declined::Behind(Some(head.time))),
+        let behind = |_| Declined::Behind(Some(head.time));
+        if snapshot.state.right(uploader.project, &user).map_err(behind)? < Some(Right::Write) {
+            return Err(Declined::NotWriter);
         }
+        KnownUser::in_project(&snapshot.state, uploader.project, user).map_err(behind)
     }
 
     pub fn invalid(&self, ring: RingId, why: &Invalid) -> Declined {

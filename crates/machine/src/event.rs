@@ -5,10 +5,11 @@ use std::sync::Arc;
 use keel_proof::content::{ChunkId, Content};
 use keel_proof::state::State;
 use keel_proof::{Block, Certificate, Directory, Epoch, Invalid, Lineage, ProjectId, RingId, ServerId, Time};
-use keel_proof::{Head, PublicKey, Succession, Verified, View};
+use keel_proof::{Head, Succession, Verified, View};
 use keel_wire::Tag;
 use keel_wire::admin::{Doubt, Stocktaking};
 
+use crate::admission::KnownUser;
 use crate::{Context, Link, Peer};
 
 /// A ring's state at a certified head: all that it takes to answer a query. Clones are cheap.
@@ -75,7 +76,7 @@ pub enum Notice {
     /// A peer sent something that an honest one would not have. A peer that keeps doing so is throttled.
     Misbehaved { peer: Peer, why: Invalid },
     /// This connection showed the pass of an administrator, an enrolled user, or a user with a right in a project.
-    Recognised { link: Link, user: PublicKey },
+    Recognised { link: Link, user: KnownUser },
     /// Another member could not show a chunk that it must keep. Its disk may be to blame.
     FailedChallenge(RingId, ServerId),
     /// This member began a view. It may not be fit to vote yet.

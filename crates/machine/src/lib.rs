@@ -35,7 +35,7 @@ pub use hedges::{HedgeTimer, Hedges};
 pub use keel_wire::admin::Space;
 pub use lease::{Lease, Leases};
 pub use standing::Standing;
-pub use turns::Turns;
+pub use turns::{GroupTurns, Turns};
 pub use worst::Worst;
 
 pub trait Machine: Send {

@@ -76,6 +76,56 @@ impl<Sender: Copy + Ord, Item> Turns<Sender, Item> {
     }
 }
 
+/// A fair queue of two levels: groups share it equally, and each group's senders share its part. So a group gains
+/// nothing by having more senders.
+pub struct GroupTurns<Group, Sender, Item> {
+    /// One turn for each item, at that item's cost.
+    order: Turns<Group, ()>,
+    /// No group is empty.
+    groups: BTreeMap<Group, Turns<Sender, Item>>,
+}
+
+impl<Group, Sender, Item> Default for GroupTurns<Group, Sender, Item> {
+    fn default() -> Self {
+        Self { order: Turns::default(), groups: BTreeMap::new() }
+    }
+}
+
+impl<Group: Copy + Ord, Sender: Copy + Ord, Item> GroupTurns<Group, Sender, Item> {
+    pub fn push_costing(&mut self, group: Group, sender: Sender, item: Item, cost: usize) {
+        self.order.push_costing(group, (), cost);
+        self.groups.entry(group).or_default().push_costing(sender, item, cost);
+    }
+
+    pub fn pop(&mut self) -> Option<(Sender, Item)> {
+        let (group, ()) = self.order.pop()?;
+        let senders = self.groups.get_mut(&group).expect("only a group that has items has a turn");
+        let next = senders.pop();
+        if senders.is_empty() {
+            self.groups.remove(&group);
+        }
+        next
+    }
+
+    pub fn len(&self) -> usize {
+        self.order.len()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.order.is_empty()
+    }
+
+    /// How many groups have something waiting.
+    pub fn groups(&self) -> usize {
+        self.groups.len()
+    }
+
+    /// What this group has waiting, if anything.
+    pub fn group(&self, group: &Group) -> Option<&Turns<Sender, Item>> {
+        self.groups.get(group)
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -98,5 +148,14 @@ mod tests {
         (0..7).for_each(|_| turns.push_costing('b', (), 10));
         let order = String::from_iter(std::iter::from_fn(|| turns.pop()).map(|(sender, ())| sender));
         assert_eq!(order, "bbabbbabb");
+    }
+
+    #[test]
+    fn a_group_gains_nothing_by_its_senders_and_shares_its_part_among_them() {
+        let mut turns = GroupTurns::default();
+        "aaabc".chars().for_each(|sender| turns.push_costing(0, sender, (), 10));
+        "zzz".chars().for_each(|sender| turns.push_costing(1, sender, (), 10));
+        let order = String::from_iter(std::iter::from_fn(|| turns.pop()).map(|(sender, ())| sender));
+        assert_eq!((order.as_str(), turns.groups()), ("azbzczaa", 0));
     }
 }

@@ -58,7 +58,10 @@ impl Execution {
     pub(crate) fn create_project(&mut self, project: ProjectId, owner: PublicKey) -> Step {
         match self.state.note::<u64>(Note::Owners(project))? {
             Some(owners) => require(owners > 0, Refusal::Outdated),
-            None => self.set_grants(project, &BTreeMap::from([(owner, Some(Right::Own))])),
+            None => {
+                self.state.set_note(Note::Founder(project), &owner)?;
+                self.set_grants(project, &BTreeMap::from([(owner, Some(Right::Own))]))
+            }
         }
     }
 

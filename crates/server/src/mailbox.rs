@@ -4,6 +4,7 @@
 //! - Other servers come next, and clients last, each for a bounded time. So a vote never waits behind a flood.
 //! - Among servers and among clients, accounts share the part's thread by the time that their messages take. An
 //!   account that sends too much is not read until its own backlog has shrunk, and slows nobody else.
+//! - The accounts of one [group](Account::group) have one such share together, and a part of the mailbox's memory.
 
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, VecDeque};
@@ -11,7 +12,8 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use keel_machine::admission::Account;
-use keel_machine::{Input, Link, Part, Peer, Turns};
+use keel_machine::{GroupTurns, Input, Link, Part, Peer};
+use keel_net::PerKey;
 use keel_wire::{FRAME_BYTES, Lane, Message};
 use parking_lot::{Condvar, Mutex, MutexGuard};
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, oneshot};
@@ -27,6 +29,9 @@ const LIMITED_BACKLOG_BYTES: usize = 16 * MESSAGE_OVERHEAD_BYTES;
 
 /// Charged for each message besides its size on the wire.
 const MESSAGE_OVERHEAD_BYTES: usize = 1024;
+
+/// What a line's first turn is taken to cost. Were it free, a group could go first with a thousand new lines.
+const FIRST_TURN: Duration = Duration::from_micros(10);
 
 /// The mailboxes of the parts that a server has.
 pub(crate) struct Mailboxes(Vec<(Part, Mailbox)>);
@@ -55,8 +60,15 @@ struct Run {
 
 /// Content that waits for a slow disk must not stop the reading of a connection that also carries saves.
 struct Memory {
-    bulk: Arc<Semaphore>,
-    other: Arc<Semaphore>,
+    bulk: Pool,
+    other: Pool,
+}
+
+/// In bytes.
+struct Pool {
+    all: Arc<Semaphore>,
+    groups: PerKey<Account, Semaphore>,
+    for_each_group: usize,
 }
 
 #[derive(Default)]
@@ -73,7 +85,7 @@ type LineKey = (Account, Lane);
 struct Lines {
     lines: BTreeMap<LineKey, Line>,
     /// Each line once, but for the one that is being handled. A turn costs what the line's last message took.
-    turns: Turns<LineKey, ()>,
+    turns: GroupTurns<LineKey, LineKey, ()>,
     messages: usize,
 }
 
@@ -88,7 +100,8 @@ struct Line {
 struct Letter {
     payer: Payer,
     message: Message,
-    memory: Option<OwnedSemaphorePermit>,
+    /// From its group's part, and from the whole pool.
+    memory: [Option<OwnedSemaphorePermit>; 2],
 }
 
 /// A connection's messages may wait in several lines, and its end must come after them all.
@@ -122,9 +135,7 @@ impl Mailboxes {
 
 impl Mailbox {
     fn new(queue_bytes: usize) -> Self {
-        let pool =
-            |bytes: usize| Arc::new(Semaphore::new(bytes.clamp(2 * FRAME_BYTES, Semaphore::MAX_PERMITS)));
-        let memory = || Memory { bulk: pool(queue_bytes / 2), other: pool(queue_bytes) };
+        let memory = || Memory { bulk: Pool::new(queue_bytes / 2), other: Pool::new(queue_bytes) };
         let (queues, arrived, arrived_for_task) = Default::default();
         Self { queues, arrived, arrived_for_task, server_memory: memory(), client_memory: memory() }
     }
@@ -134,8 +145,7 @@ impl Mailbox {
         let pools =
             if matches!(payer.peer, Peer::Server(_)) { &self.server_memory } else { &self.client_memory };
         let pool = if message.lane() == Lane::Bulk { &pools.bulk } else { &pools.other };
-        let bytes = (wire_bytes + MESSAGE_OVERHEAD_BYTES) as u32;
-        let memory = Arc::clone(pool).acquire_many_owned(bytes).await.ok();
+        let memory = pool.take(payer.account, wire_bytes + MESSAGE_OVERHEAD_BYTES).await;
         let brake = self.queues.lock().push(Letter { payer, message, memory });
         self.wake();
         if let Some(brake) = brake {
@@ -208,11 +218,25 @@ impl Mailbox {
                 drop(memory);
                 handle(Input::Message(payer.peer, message), Some(payer))
             });
-            lines(&mut queues).turns.push_costing(key, (), took.as_nanos() as usize);
+            lines(&mut queues).give_turn(key, took);
             queues.handled(payer.peer);
             (count, time) = (count + 1, time + took);
         }
         count
+    }
+}
+
+impl Pool {
+    fn new(bytes: usize) -> Self {
+        let bytes = bytes.clamp(2 * FRAME_BYTES, Semaphore::MAX_PERMITS);
+        let for_each_group = (bytes / 4).max(FRAME_BYTES + MESSAGE_OVERHEAD_BYTES);
+        Self { all: Arc::new(Semaphore::new(bytes)), groups: PerKey::default(), for_each_group }
+    }
+
+    async fn take(&self, account: Account, bytes: usize) -> [Option<OwnedSemaphorePermit>; 2] {
+        let take = async |from: Arc<Semaphore>| from.acquire_many_owned(bytes as u32).await.ok();
+        let group = self.groups.get(account.group(), || Semaphore::new(self.for_each_group));
+        [take(group).await, take(Arc::clone(&self.all)).await]
     }
 }
 
@@ -242,10 +266,10 @@ impl Queues {
 impl Lines {
     fn push(&mut self, letter: Letter) -> Option<oneshot::Receiver<()>> {
         let (key, backlog) = ((letter.payer.account, letter.message.lane()), letter.most_backlog());
-        let line = self.lines.entry(key).or_insert_with(|| {
-            self.turns.push(key, ());
-            Line::default()
-        });
+        if !self.lines.contains_key(&key) {
+            self.give_turn(key, FIRST_TURN);
+        }
+        let line = self.lines.entry(key).or_default();
         self.messages += 1;
         line.bytes += letter.bytes();
         line.letters.push_back(letter);
@@ -254,6 +278,10 @@ impl Lines {
             line.brakes.push(brake);
             released
         })
+    }
+
+    fn give_turn(&mut self, (account, lane): LineKey, took: Duration) {
+        self.turns.push_costing((account.group(), lane), (account, lane), (), took.as_nanos() as usize);
     }
 
     /// A message must be waiting. The caller gives the line its next turn, so even an empty line pays for its
@@ -278,7 +306,7 @@ impl Lines {
 
 impl Letter {
     fn bytes(&self) -> usize {
-        self.memory.as_ref().map_or(0, OwnedSemaphorePermit::num_permits)
+        self.memory[0].as_ref().map_or(0, OwnedSemaphorePermit::num_permits)
     }
 
     fn most_backlog(&self) -> usize {
@@ -292,6 +320,7 @@ mod tests {
     use std::task::{Context, Waker};
 
     use keel_machine::Ticket;
+    use keel_machine::admission::KnownUser;
     use keel_proof::content::ChunkId;
     use keel_proof::{Blob, Hash, ProjectId, PublicKey, RingId, ServerId};
     use keel_wire::depot::{ToDepot, Transfer};
@@ -306,7 +335,7 @@ mod tests {
     fn user(user: u8, number: u64) -> Payer {
         Payer {
             peer: Peer::Client(link(number)),
-            account: Account::User(PublicKey([user; 32])),
+            account: Account::User(KnownUser::alone(PublicKey([user; 32]))),
             is_limited: false,
         }
     }
@@ -354,6 +383,18 @@ mod tests {
     fn more_connections_give_a_user_no_more_turns() {
         let (mailbox, modest) = (Mailbox::new(0), user(2, 0));
         assert!((1..1000).all(|number| post(&mailbox, user(1, number))));
+        assert!((0..100).all(|_| post(&mailbox, modest)));
+        assert_eq!(count_from(&take(&mailbox), modest), CLIENT_RUN.messages / 2);
+    }
+
+    #[test]
+    fn more_keys_give_a_sponsor_no_more_turns_and_not_all_the_memory() {
+        let (mailbox, modest) = (Mailbox::new(0), user(2, 0));
+        for number in 1..20_000 {
+            let guest =
+                KnownUser { key: PublicKey(Hash::of("guest", &number).0), sponsor: PublicKey([1; 32]) };
+            post(&mailbox, Payer { account: Account::User(guest), ..user(1, number) });
+        }
         assert!((0..100).all(|_| post(&mailbox, modest)));
         assert_eq!(count_from(&take(&mailbox), modest), CLIENT_RUN.messages / 2);
     }

@@ -3,9 +3,10 @@
 
 use std::time::Duration;
 
+use keel_machine::admission::KnownUser;
 use keel_machine::flow::{BanList, LIAR_BAN};
 use keel_machine::{Action, Instant, Link, Notice, Now, Peer, Snapshot, Ticket};
-use keel_proof::{Hash, Invalid, PublicKey, RingId, ServerId};
+use keel_proof::{Hash, Invalid, RingId, ServerId};
 use keel_wire::reply::{Declined, Reply};
 use keel_wire::tree::{ToHolder, ToTree};
 use keel_wire::{Message, Tag};
@@ -76,7 +77,7 @@ impl Turn<'_> {
         self.out.push(Action::Notice(Notice::Misbehaved { peer: Peer::Server(server), why }));
     }
 
-    pub fn recognise(&mut self, link: Link, user: PublicKey) {
+    pub fn recognise(&mut self, link: Link, user: KnownUser) {
         self.out.push(Action::Notice(Notice::Recognised { link, user }));
     }
 

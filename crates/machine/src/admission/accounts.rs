@@ -2,11 +2,16 @@
 //!
 //! Servers and known users have no fixed limit: they share each part's thread fairly, so a lone heavy user can
 //! have all of it. Keys and connections are free, so all other clients share three limited accounts.
+//!
+//! An owner can give rights to any number of keys. So users are grouped by the founder of their project, whom the
+//! administrators enrolled, and whatever accounts share is first shared among groups.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use keel_proof::{PublicKey, ServerId};
+use keel_proof::map::MissingNode;
+use keel_proof::state::State;
+use keel_proof::{ProjectId, PublicKey, ServerId};
 
 use crate::flow::{BanList, RateLimit};
 use crate::{Instant, Link, Peer};
@@ -26,15 +31,14 @@ const TOLERATED_OFFENCES: u64 = 100;
 /// What a connection may use as a newcomer: enough to look up a project, and to show a right in it.
 const WELCOME: Duration = Duration::from_millis(2);
 
-/// At least this many of the most recently active connection keys are remembered with their users.
+/// At least this many of the most recently active connection keys are remembered with their users, for their next connections.
 const KNOWN_KEYS: usize = 16 * 1024;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Account {
     Server(ServerId),
-    /// An administrator, an enrolled user, or a user with a right in a project. It pays for every connection that shows its pass.
-    /// A connection that several users share is charged to the first.
-    User(PublicKey),
+    /// It pays for every connection that shows its pass. A connection that several users share is charged to the first.
+    User(KnownUser),
     /// The cheap messages of connections that have cost little so far. A user's introduction therefore does not
     /// wait behind strangers who flood.
     Newcomers,
@@ -43,13 +47,49 @@ pub enum Account {
     Offenders,
 }
 
+/// An administrator, an enrolled user, or a user with a right in a project.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct KnownUser {
+    pub key: PublicKey,
+    /// The founder of the project in which the user showed a right, and otherwise the user.
+    pub sponsor: PublicKey,
+}
+
+impl KnownUser {
+    /// A user who is known without any project.
+    pub fn alone(key: PublicKey) -> Self {
+        Self { key, sponsor: key }
+    }
+
+    /// A user who has a right in this project.
+    pub fn in_project(state: &State, project: ProjectId, key: PublicKey) -> Result<Self, MissingNode> {
+        Ok(Self { key, sponsor: state.founder(project)?.unwrap_or(key) })
+    }
+}
+
+impl Account {
+    /// Names the accounts that together get one share: the users of one sponsor. Any other account is a group by itself.
+    pub fn group(self) -> Self {
+        match self {
+            Self::User(user) => Self::User(KnownUser::alone(user.sponsor)),
+            other => other,
+        }
+    }
+}
+
+#[derive(Default)]
+struct Connection {
+    /// Kept for as long as the connection is open, however many other keys come and go.
+    user: Option<KnownUser>,
+    used_as_newcomer: Duration,
+}
+
 #[derive(Default)]
 pub(super) struct Accounts {
     /// By the connection's key. When `users` is full, it replaces `earlier_users`.
-    users: BTreeMap<PublicKey, PublicKey>,
-    earlier_users: BTreeMap<PublicKey, PublicKey>,
-    /// What each open connection has used as a newcomer.
-    welcomed: BTreeMap<Link, Duration>,
+    users: BTreeMap<PublicKey, KnownUser>,
+    earlier_users: BTreeMap<PublicKey, KnownUser>,
+    open: BTreeMap<Link, Connection>,
     offences: BTreeMap<ServerId, RateLimit<BURST_MS>>,
     throttled: BanList<Peer>,
     limits: BTreeMap<Account, RateLimit<BURST_MS>>,
@@ -62,17 +102,22 @@ impl Accounts {
             Peer::Client(_) if self.throttled.contains(now, peer) => Account::Offenders,
             Peer::Client(link) => match self.user_of(link) {
                 Some(user) => Account::User(user),
-                None if self.welcomed.get(&link).is_none_or(|used| *used < WELCOME) => Account::Newcomers,
+                None if self.open.get(&link).is_none_or(|it| it.used_as_newcomer < WELCOME) => {
+                    Account::Newcomers
+                }
                 None => Account::Strangers,
             },
         }
     }
 
-    fn user_of(&self, link: Link) -> Option<PublicKey> {
-        self.users.get(&link.key).or_else(|| self.earlier_users.get(&link.key)).copied()
+    fn user_of(&self, link: Link) -> Option<KnownUser> {
+        let by_key = || self.users.get(&link.key).or_else(|| self.earlier_users.get(&link.key)).copied();
+        self.open.get(&link).and_then(|connection| connection.user).or_else(by_key)
     }
 
-    pub fn recognise(&mut self, link: Link, user: PublicKey) {
+    pub fn recognise(&mut self, link: Link, user: KnownUser) {
+        let user = self.user_of(link).unwrap_or(user);
+        self.open.entry(link).and_modify(|connection| connection.user = Some(user));
         if self.users.len() >= KNOWN_KEYS {
             self.earlier_users = std::mem::take(&mut self.users);
         }
@@ -81,17 +126,18 @@ impl Accounts {
 
     /// Notes that a connection is open. One that has closed may still be charged or blamed, and leaves no trace.
     pub fn heard(&mut self, link: Link) {
-        self.welcomed.entry(link).or_default();
+        let user = self.user_of(link);
+        self.open.entry(link).or_default().user = user;
     }
 
     pub fn gone(&mut self, link: Link) {
-        self.welcomed.remove(&link);
+        self.open.remove(&link);
         self.throttled.lift(Peer::Client(link));
     }
 
     pub fn note_offence(&mut self, now: Instant, peer: Peer) {
         let is_too_much = match peer {
-            Peer::Client(link) => self.welcomed.contains_key(&link),
+            Peer::Client(link) => self.open.contains_key(&link),
             Peer::Server(server) => {
                 let offences = self.offences.entry(server).or_default();
                 let is_tolerated = offences.is_open(now);
@@ -118,7 +164,11 @@ impl Accounts {
 
     pub fn charge(&mut self, now: Instant, peer: Peer, account: Account, cost: Duration) {
         if let (Peer::Client(link), Account::Newcomers) = (peer, account) {
-            self.welcomed.entry(link).and_modify(|used| *used += cost);
+            // An introduction that succeeds is its user's cost, or a crowd of users would wait for the allowance.
+            if self.user_of(link).is_some() {
+                return;
+            }
+            self.open.entry(link).and_modify(|connection| connection.used_as_newcomer += cost);
         }
         if let Some(allowance) = self.allowance(now, account) {
             self.spend(now, account, cost, allowance);

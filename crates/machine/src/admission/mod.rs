@@ -19,8 +19,8 @@ use std::time::Duration;
 use keel_proof::{Directory, Invalid, Lineage, RingId, Role, ServerId};
 use keel_wire::Message;
 
-pub use self::accounts::Account;
 use self::accounts::Accounts;
+pub use self::accounts::{Account, KnownUser};
 use self::table::{Row, Sender, Topic};
 use crate::{Action, Event, Instant, Link, Notice, Peer};
 

@@ -70,6 +70,10 @@ fn caught(peer: Peer) -> Action {
     Action::Notice(Notice::Misbehaved { peer, why: Invalid::Signature })
 }
 
+fn recognised(link: Link, user: PublicKey) -> Action {
+    Action::Notice(Notice::Recognised { link, user: KnownUser::alone(user) })
+}
+
 impl Admission {
     fn judge(&mut self, now: Instant, from: Peer, message: &Message) -> Result<(), Refusal> {
         self.admit(now, (from, self.payer(now, from, message, 100)), message, 100)
@@ -154,7 +158,7 @@ fn a_peer_that_is_caught_is_throttled_and_later_forgiven() {
     let client = Peer::Client(link(0));
     for (peer, message) in [(PRIMARY, pulse()), (client, SURVEY)] {
         let mut admission = admission();
-        admission.observe(START, &Action::Notice(Notice::Recognised { link: link(0), user: link(1).key }));
+        admission.observe(START, &recognised(link(0), link(1).key));
         admission.judge(START, peer, &message).unwrap();
         (0..100).for_each(|_| admission.observe(START, &caught(peer)));
         assert!((500..1000).contains(&admission.flood(START, |_| peer, &message)));
@@ -190,9 +194,9 @@ fn strangers_share_one_allowance_and_leave_newcomers_and_users_theirs() {
     assert!(admission.opens(Account::Newcomers) < admission.opens(Account::Strangers));
 
     let user = link(99).key;
-    admission.observe(START, &Action::Notice(Notice::Recognised { link: link(0), user }));
+    admission.observe(START, &recognised(link(0), user));
     let second_connection = Peer::Client(Link { number: 77, ..link(0) });
-    assert_eq!(admission.account(START, second_connection), Account::User(user));
+    assert_eq!(admission.account(START, second_connection), Account::User(KnownUser::alone(user)));
     assert_eq!(admission.flood(START, |_| second_connection, &SURVEY), 100_000);
 }
 
@@ -219,9 +223,29 @@ fn a_server_cannot_fill_the_signer_with_requests_to_attest() {
 fn a_user_has_a_ration_of_changes_of_rights_and_none_of_changes_of_files() {
     let admitted = |op| {
         let mut admission = admission();
-        admission.observe(START, &Action::Notice(Notice::Recognised { link: link(0), user: link(1).key }));
+        admission.observe(START, &recognised(link(0), link(1).key));
         admission.flood(START, |_| Peer::Client(link(0)), &submit(op))
     };
     assert!(admitted(Op::Share { grants: Vec::new() }) < 11_000);
     assert_eq!(admitted(Op::Delete { condition: Condition::Always }), 100_000);
+}
+
+#[test]
+fn an_open_connection_keeps_its_user_however_many_other_keys_are_recognised() {
+    let (mut admission, honest) = (admission(), Peer::Client(link(0)));
+    admission.judge(START, honest, &SURVEY).unwrap();
+    (0..40_000).for_each(|number| admission.observe(START, &recognised(link(number), link(number).key)));
+    assert_eq!(admission.account(START, honest), Account::User(KnownUser::alone(link(0).key)));
+}
+
+#[test]
+fn a_crowd_of_users_that_connects_at_once_does_not_wait_for_the_newcomers_allowance() {
+    let (mut admission, cost) = (admission(), Duration::from_micros(100));
+    for number in 0..12_000 {
+        let (now, peer) = (START + cost * number, Peer::Client(link(number.into())));
+        assert!(admission.opens(Account::Newcomers) <= now, "{number}");
+        admission.judge(now, peer, &SURVEY).unwrap();
+        admission.observe(now, &recognised(link(number.into()), link(0).key));
+        admission.charge(now, (peer, Account::Newcomers), cost);
+    }
 }

@@ -1,7 +1,8 @@
 //! The memory of frames that are still arriving, or that the inbox has not yet taken.
 //!
 //! A frame's buffer grows as its bytes come, so a header alone reserves nothing. Each account has a budget of its
-//! own, so a sender that never finishes its frames holds up only itself.
+//! own, so a sender that never finishes its frames holds up only itself. The users of one sponsor have a
+//! budget together as well.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -27,6 +28,7 @@ pub(super) struct Arriving {
     bytes: usize,
     /// Servers and the accounts of strangers are few. Users are many, so they draw on this as well as on their own.
     all_users: Arc<Budget>,
+    groups: PerKey<Account, Budget>,
     /// A server's content has a budget apart, so that a slow disk does not hold up its proposals.
     budgets: PerKey<(Account, bool), Budget>,
 }
@@ -49,7 +51,8 @@ struct Draft {
 
 impl Arriving {
     pub fn new(bytes: usize) -> Self {
-        Self { bytes, all_users: Arc::new(Budget::new(bytes)), budgets: PerKey::default() }
+        let (groups, budgets) = Default::default();
+        Self { bytes, all_users: Arc::new(Budget::new(bytes)), groups, budgets }
     }
 
     pub async fn read_body(
@@ -78,12 +81,12 @@ impl Arriving {
             Account::User(_) => (self.bytes / 4, false),
             Account::Newcomers | Account::Strangers | Account::Offenders => (self.bytes / 16, false),
         };
-        let own =
-            reservation.draw(&self.budgets.get((account, is_apart), || Budget::new(share)), bytes).await;
+        let mut budgets = vec![self.budgets.get((account, is_apart), || Budget::new(share))];
         if matches!(account, Account::User(_)) {
-            reservation.0.extend(reservation.draw(&self.all_users, bytes).await);
+            budgets.push(self.groups.get(account.group(), || Budget::new(self.bytes / 2)));
+            budgets.push(Arc::clone(&self.all_users));
         }
-        reservation.0.extend(own);
+        reservation.draw(&budgets, bytes).await;
     }
 }
 
@@ -94,22 +97,35 @@ impl Budget {
 }
 
 impl Reservation {
-    /// `None` if this frame has the budget's overdraft already.
-    async fn draw(&self, budget: &Arc<Budget>, bytes: usize) -> Option<Draft> {
-        if self.0.iter().any(|draft| draft.overdraft.is_some() && Arc::ptr_eq(&draft.budget, budget)) {
-            return None;
+    /// Draws on all of these budgets, narrowest first, or if it is cancelled on none. A frame that has a budget's
+    /// overdraft waits for no narrower budget, whose overdraft may belong to a frame that waits for the wider.
+    async fn draw(&mut self, budgets: &[Arc<Budget>], bytes: usize) {
+        let is_overdrawn = |budget| {
+            self.0.iter().any(|draft| draft.overdraft.is_some() && Arc::ptr_eq(&draft.budget, budget))
+        };
+        let first = budgets.iter().rposition(is_overdrawn).map_or(0, |widest| widest + 1);
+        let mut drafts = Vec::new();
+        for budget in &budgets[first..] {
+            drafts.push(Draft::on(budget, bytes).await);
         }
+        self.0.extend(drafts);
+    }
+}
+
+impl Draft {
+    async fn on(budget: &Arc<Budget>, bytes: usize) -> Self {
         let (_bytes, overdraft) = tokio::select! {
             biased;
             permit = Arc::clone(&budget.bytes).acquire_many_owned(bytes as u32) => (permit.ok(), None),
             overdraft = Arc::clone(&budget.overdraft).lock_owned() => (None, Some(overdraft)),
         };
-        Some(Draft { budget: Arc::clone(budget), _bytes, overdraft })
+        Self { budget: Arc::clone(budget), _bytes, overdraft }
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use keel_machine::admission::KnownUser;
     use keel_proof::PublicKey;
     use keel_wire::FRAME_BYTES;
     use tokio::io::{AsyncReadExt, duplex, repeat};
@@ -118,7 +134,11 @@ mod tests {
     use super::*;
 
     const MIB: usize = 1 << 20;
-    const USER: Account = Account::User(PublicKey([1; 32]));
+    const USER: Account = user(1, 1);
+
+    const fn user(key: u8, sponsor: u8) -> Account {
+        Account::User(KnownUser { key: PublicKey([key; 32]), sponsor: PublicKey([sponsor; 32]) })
+    }
 
     /// Begins 48 frames of the largest size, and sends only so many bytes of each.
     async fn stall(arriving: &Arc<Arriving>, account: Account, sent: usize) {
@@ -148,7 +168,7 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn unfinished_frames_hold_up_only_their_own_account() {
         let arriving = Arc::new(Arriving::new(128 * MIB));
-        for hoarder in [Account::Newcomers, Account::Strangers, Account::User(PublicKey([2; 32]))] {
+        for hoarder in [Account::Newcomers, Account::Strangers, user(2, 1)] {
             stall(&arriving, hoarder, FRAME_BYTES - 1).await;
             assert!(!gets_through(&arriving, || hoarder).await);
             assert!(gets_through(&arriving, || USER).await);
@@ -161,10 +181,28 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn frames_that_together_exceed_the_budgets_all_arrive() {
         let (arriving, mut readers) = (Arc::new(Arriving::new(MIB)), JoinSet::new());
-        for user in 0..64 {
-            let (arriving, account) = (Arc::clone(&arriving), Account::User(PublicKey([user % 8; 32])));
+        for number in 0..64 {
+            let (arriving, account) = (Arc::clone(&arriving), user(number % 8, number % 4));
             readers.spawn(async move { gets_through(&arriving, || account).await });
         }
         assert!(readers.join_all().await.into_iter().all(|arrived| arrived));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn unfinished_frames_under_many_keys_hold_up_only_their_sponsors_users() {
+        let arriving = Arc::new(Arriving::new(128 * MIB));
+        for key in 2..8 {
+            stall(&arriving, user(key, 2), FRAME_BYTES - 1).await;
+        }
+        assert!(gets_through(&arriving, || USER).await);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn two_frames_never_wait_for_each_others_overdraft() {
+        let budgets = [1, 1].map(|bytes| Arc::new(Budget::new(bytes)));
+        let (mut narrow, mut wide) = (Reservation::default(), Reservation::default());
+        narrow.draw(&budgets[..1], 2).await;
+        wide.draw(&budgets[1..], 2).await;
+        assert!(timeout(Duration::from_secs(1), wide.draw(&budgets, 2)).await.is_ok());
     }
 }

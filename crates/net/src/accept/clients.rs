@@ -41,21 +41,27 @@ impl Default for Clients {
 
 impl Clients {
     /// Makes room for a new connection in a crowd, at the cost of an account that holds a third of a sample.
-    /// Connections are free, so otherwise one stranger or user could take every place.
+    /// Connections are free, so otherwise one stranger or user could take every place. A sponsor may well have a
+    /// crowd of users, so they count as one only when the places are nearly gone.
     pub(super) fn displace_a_hoarder(&self, new: Link, account: impl Fn(Link) -> Account) {
-        let sample = {
+        let (sample, is_nearly_full) = {
             let connected = self.connected.read();
             if connected.len() <= CROWD.min(self.most.load(Relaxed) / 3).max(SAMPLE) {
                 return;
             }
             // The table's order is random, and the start moves on with each new connection.
             let start = (new.number as usize).wrapping_mul(SAMPLE) % (connected.len() - SAMPLE);
-            Vec::from_iter(connected.values().skip(start).take(SAMPLE).map(|client| client.link))
+            let sample =
+                Vec::from_iter(connected.values().skip(start).take(SAMPLE).map(|client| client.link));
+            (sample, connected.len() >= self.most.load(Relaxed) / 4 * 3)
         };
         let mut held = BTreeMap::<Option<PublicKey>, Vec<Link>>::new();
         for link in sample {
-            let user = if let Account::User(user) = account(link) { Some(user) } else { None };
-            held.entry(user).or_default().push(link);
+            let holder = match account(link) {
+                Account::User(user) => Some(if is_nearly_full { user.sponsor } else { user.key }),
+                _ => None,
+            };
+            held.entry(holder).or_default().push(link);
         }
         let hoard = held.into_values().max_by_key(Vec::len).filter(|links| links.len() > SAMPLE / 3);
         if let Some(oldest) = hoard.into_iter().flatten().min() {

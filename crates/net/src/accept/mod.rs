@@ -22,20 +22,20 @@ use keel_proof::{Directory, PublicKey, ServerId};
 use keel_wire::{FRAME_BYTES, Lane, Message};
 use parking_lot::{Mutex, RwLock};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::{Semaphore, oneshot};
+use tokio::sync::oneshot;
 use tokio::time::{sleep, timeout};
 use tokio_rustls::{TlsAcceptor, server::TlsStream};
 
 use self::arriving::Arriving;
 pub(crate) use self::clients::Clients;
 use self::reader::Reader;
-use self::turns::in_turn;
+use self::turns::{Turns, in_turn};
 use crate::dial::{HANDSHAKE, IDLE, unused_for};
 use crate::hello::{GREETING_BYTES, Hello, Welcome};
 use crate::outbox::Outbox;
 use crate::strands::STRANDS;
 use crate::wan::Path;
-use crate::{Buffers, Endpoint, Frame, LinkError, Meter, PerKey, Refusal, Wan, frame, haul, socket, tls};
+use crate::{Buffers, Endpoint, Frame, LinkError, Meter, Refusal, Wan, frame, haul, socket, tls};
 
 const HANDSHAKES: usize = 1024;
 
@@ -78,8 +78,7 @@ pub(crate) struct Acceptor<I> {
     clients: Arc<Clients>,
     arriving: Arriving,
     client_frame_bytes: usize,
-    /// Apart for the threads that carry the further strands.
-    turns: PerKey<(Account, bool), Semaphore>,
+    turns: Turns,
     warned: Mutex<Option<Instant>>,
 }
 
@@ -195,9 +194,7 @@ impl<I: Inbox> Acceptor<I> {
                     return Err(refuse(connection, Refusal::Full).await);
                 };
                 let (from, is_further) = (Peer::Client(link), hello.strand > 0);
-                let threads = if is_further { haul::MOST_THREADS } else { 1 };
-                let turns =
-                    || self.turns.get((self.inbox.account(from), is_further), || Semaphore::new(threads));
+                let turns = || self.turns.of(self.inbox.account(from), is_further);
                 let ended = tokio::select! {
                     ended = in_turn(self.converse(connection, from, hello.lane, &outbox, path.as_ref()), turns) => ended,
                     _ = displaced => Err(LinkError::Closed),

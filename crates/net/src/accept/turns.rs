@@ -9,22 +9,69 @@ use std::sync::Arc;
 use std::task::Poll;
 use std::time::{Duration, Instant};
 
+use keel_machine::admission::Account;
+use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use tokio::task::yield_now;
+
+use crate::{PerKey, haul};
 
 /// After a step this long, every other task that is ready goes before the account's next step.
 const LONG_STEP: Duration = Duration::from_micros(100);
 
-/// Runs a connection, each step of it under one of its account's `turns`. A connection that waits holds none.
-pub(super) async fn in_turn<T>(connection: impl Future<Output = T>, turns: impl Fn() -> Arc<Semaphore>) -> T {
+/// The same for one of a group's turns, each time that the group's steps have added up to this.
+const GROUP_QUANTUM: Duration = Duration::from_micros(500);
+
+/// A group has as many turns as this many accounts, so that its users can keep a server's threads busy.
+const GROUP_TURNS: usize = 4;
+
+/// By account and by group, and apart for the threads that carry the further strands.
+#[derive(Default)]
+pub(super) struct Turns {
+    accounts: PerKey<(Account, bool), Semaphore>,
+    groups: PerKey<(Account, bool), Group>,
+}
+
+pub(super) struct Group {
+    turns: Semaphore,
+    used: Mutex<Duration>,
+}
+
+impl Turns {
+    pub fn of(&self, account: Account, is_further: bool) -> (Arc<Semaphore>, Arc<Group>) {
+        let threads = if is_further { haul::MOST_THREADS } else { 1 };
+        let group = || Group { turns: Semaphore::new(GROUP_TURNS * threads), used: Mutex::default() };
+        let own = self.accounts.get((account, is_further), || Semaphore::new(threads));
+        (own, self.groups.get((account.group(), is_further), group))
+    }
+}
+
+impl Group {
+    /// Returns whether the step has completed a quantum.
+    fn charge(&self, step: Duration) -> bool {
+        let mut used = self.used.lock();
+        let is_spent = *used + step >= GROUP_QUANTUM;
+        *used = if is_spent { Duration::ZERO } else { *used + step };
+        is_spent
+    }
+}
+
+/// Runs a connection, each step of it under a turn of its account and of its group. A connection that waits for
+/// anything else holds neither.
+pub(super) async fn in_turn<T>(
+    connection: impl Future<Output = T>,
+    turns: impl Fn() -> (Arc<Semaphore>, Arc<Group>),
+) -> T {
     let mut connection = pin!(connection);
     loop {
-        let turn = turns().acquire_owned().await;
+        let (account, group) = turns();
+        let turn = (account.acquire().await, group.turns.acquire().await);
         let began = Instant::now();
         if let Poll::Ready(ended) = poll_fn(|context| Poll::Ready(connection.as_mut().poll(context))).await {
             return ended;
         }
-        if began.elapsed() >= LONG_STEP {
+        let step = began.elapsed();
+        if group.charge(step) || step >= LONG_STEP {
             yield_now().await;
         } else {
             drop(turn);
@@ -43,21 +90,26 @@ async fn until_woken() {
 mod tests {
     use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 
+    use keel_machine::admission::KnownUser;
+    use keel_proof::{Hash, PublicKey};
+
     use super::*;
 
-    #[tokio::test]
-    async fn a_hundred_busy_connections_take_no_more_steps_than_a_few() {
-        let (turns, steps) = (Arc::new(Semaphore::new(1)), Arc::new(AtomicUsize::new(0)));
-        for _ in 0..100 {
+    /// How many steps of this length the connections of these users take while a vote takes 20.
+    async fn steps_beside_a_vote(users: impl Iterator<Item = u32>, step: Duration) -> usize {
+        let (turns, steps) = (Arc::new(Turns::default()), Arc::new(AtomicUsize::new(0)));
+        for user in users {
             let (turns, steps) = (Arc::clone(&turns), Arc::clone(&steps));
             let busy = async move {
                 loop {
                     steps.fetch_add(1, SeqCst);
-                    std::thread::sleep(LONG_STEP);
+                    let began = Instant::now();
+                    while began.elapsed() < step {}
                     yield_now().await;
                 }
             };
-            tokio::spawn(in_turn(busy, move || Arc::clone(&turns)));
+            let user = KnownUser { key: PublicKey(Hash::of("user", &user).0), sponsor: PublicKey([0; 32]) };
+            tokio::spawn(in_turn(busy, move || turns.of(Account::User(user), false)));
         }
         let vote = async move {
             for _ in 0..20 {
@@ -65,6 +117,16 @@ mod tests {
             }
             steps.load(SeqCst)
         };
-        assert!((1..=100).contains(&tokio::spawn(vote).await.unwrap()));
+        tokio::spawn(vote).await.unwrap()
+    }
+
+    #[tokio::test]
+    async fn a_hundred_busy_connections_take_no_more_steps_than_a_few() {
+        assert!((1..=100).contains(&steps_beside_a_vote(std::iter::repeat_n(0, 100), LONG_STEP).await));
+    }
+
+    #[tokio::test]
+    async fn short_steps_under_many_keys_of_one_sponsor_add_up() {
+        assert!((1..=2000).contains(&steps_beside_a_vote(0..5000, LONG_STEP / 2).await));
     }
 }

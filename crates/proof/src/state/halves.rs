@@ -78,6 +78,7 @@ impl Changes {
             if let Some(project) = spent {
                 self.map.remove_section(&section)?;
                 self.map.remove(RING, &encode(&Note::Owners(project)))?;
+                self.map.remove(RING, &encode(&Note::Founder(project)))?;
             } else {
                 keys.iter().try_for_each(|key| self.shed_entry(range, &section, key))?;
             }

@@ -87,6 +87,11 @@ impl State {
         Ok(self.0.reader().get(schema::RING, &crate::encode(&Note::Released))?.unwrap_or(0))
     }
 
+    /// The enrolled user who founded the project. `None` for the catalog, and for no such project.
+    pub fn founder(&self, project: ProjectId) -> Result<Option<PublicKey>, MissingNode> {
+        self.0.reader().get(schema::RING, &crate::encode(&Note::Founder(project)))
+    }
+
     /// `None` for a stranger, a revoked user, or no such project. Anyone may read the catalog.
     pub fn right(&self, project: ProjectId, user: &PublicKey) -> Result<Option<Right>, MissingNode> {
         lookup::right(&mut self.0.reader(), project, user)

@@ -64,6 +64,8 @@ pub enum Note {
     Released,
     /// In the catalog: a member's voting keys, one for each epoch.
     NextKeys(ServerId),
+    /// The enrolled user who founded a project.
+    Founder(ProjectId),
 }
 
 pub(super) fn section(project: ProjectId, part: Part) -> [u8; 18] {
@@ -151,6 +153,7 @@ mod tests {
             Joiner(ServerId(9)),
             Released,
             NextKeys(ServerId(9)),
+            Founder(ProjectId(9)),
         ] {
             let pinned = match note {
                 Catalog => vec![0],
@@ -159,6 +162,7 @@ mod tests {
                 Joiner(_) => vec![3, 9, 0, 0, 0],
                 Released => vec![4],
                 NextKeys(_) => vec![5, 9, 0, 0, 0],
+                Founder(_) => [&[6, 9][..], &[0; 15]].concat(),
             };
             assert_eq!(crate::encode(&note), pinned);
         }

@@ -10,6 +10,7 @@ mod shown;
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use keel_machine::admission::KnownUser;
 use keel_machine::{Action, Instant, Link, Notice, Peer, Snapshot};
 use keel_proof::catalog::{Record, user_key};
 use keel_proof::content::ChunkId;
@@ -117,8 +118,10 @@ impl Reads {
         }
         match denial(snapshot, Epoch(0), chunk.project, &pass.user) {
             Ok(None) => {
-                if chunk.project != ProjectId::CATALOG {
-                    turn.recognise(link, pass.user);
+                if chunk.project != ProjectId::CATALOG
+                    && let Ok(user) = KnownUser::in_project(&snapshot.state, chunk.project, pass.user)
+                {
+                    turn.recognise(link, user);
                 }
                 self.contents.deliver(turn, chunk, Delivery { link, tag, span, answer: None });
             }
@@ -197,8 +200,12 @@ impl Reads {
         }
         let (found, answer) = self.prove_to(turn, link, snapshot, read)?;
         let is_administrator = turn.place.context.directory.administrators.keys.contains(&read.pass.user);
-        if is_administrator || is_known(snapshot, read, &found)? {
-            turn.recognise(link, read.pass.user);
+        if is_administrator {
+            turn.recognise(link, KnownUser::alone(read.pass.user));
+        } else if let Some(project) = query.project()
+            && is_known(snapshot, read, &found)?
+        {
+            turn.recognise(link, KnownUser::in_project(&snapshot.state, project, read.pass.user)?);
         }
         let content = if let Found::Version(Some(version)) = found { version.content } else { None };
         match (project, content.filter(|content| content.depth == 0), read.span) {

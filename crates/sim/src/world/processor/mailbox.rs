@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use keel_machine::admission::Account;
-use keel_machine::{Input, Turns};
+use keel_machine::{GroupTurns, Input};
 use keel_wire::Lane;
 
 use super::Letter;
@@ -15,7 +15,13 @@ use super::Letter;
 const SERVER_RUN: Budget = Budget { messages: 512, time: Duration::from_millis(4) };
 const CLIENT_RUN: Budget = Budget { messages: 128, time: Duration::from_millis(2) };
 
+const FIRST_TURN: Duration = Duration::from_micros(10);
+
 pub type Line = (Account, Lane);
+
+fn group_of((account, lane): Line) -> Line {
+    (account.group(), lane)
+}
 
 #[derive(Default)]
 pub struct Mailbox {
@@ -30,7 +36,7 @@ pub struct Mailbox {
 struct Lines {
     lines: BTreeMap<Line, VecDeque<Letter>>,
     /// Each line once, but for the one that is being handled.
-    turns: Turns<Line, ()>,
+    turns: GroupTurns<Line, Line, ()>,
     messages: usize,
     /// What is left of the present run.
     budget: Budget,
@@ -52,7 +58,7 @@ impl Mailbox {
         let line = (letter.account, letter.message.lane());
         let Lines { lines, turns, messages, .. } = self.lines_of(line);
         let letters = lines.entry(line).or_insert_with(|| {
-            turns.push(line, ());
+            turns.push_costing(group_of(line), line, (), FIRST_TURN.as_nanos() as usize);
             VecDeque::new()
         });
         letters.push_back(letter);
@@ -80,7 +86,7 @@ impl Mailbox {
 
     pub fn handled(&mut self, line: Line, took: Duration) {
         let Lines { turns, budget, .. } = self.lines_of(line);
-        turns.push_costing(line, (), took.as_nanos() as usize);
+        turns.push_costing(group_of(line), line, (), took.as_nanos() as usize);
         budget.time = budget.time.saturating_sub(took);
     }
 
