@@ -13,13 +13,15 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 use std::time::{Duration, Instant};
 
+use keel_machine::admission::Account;
 use keel_wire::Tag;
 use parking_lot::Mutex;
 use tokio::io::{AsyncWrite, AsyncWriteExt};
 use tokio::sync::Notify;
+use tokio::task::coop::consume_budget;
 use tokio::time::timeout;
 
-use crate::{Frame, LinkError, Meter, sleep_until};
+use crate::{Frame, LinkError, Meter, PerKey, sleep_until};
 
 /// The most that waits for one peer.
 const LIMIT_BYTES: usize = 64 * 1024 * 1024;
@@ -45,6 +47,13 @@ const LOOK_AGAIN: Duration = Duration::from_millis(5);
 /// The frames of one write, at most.
 const RUN_FRAMES: usize = 256;
 
+/// Writing this much counts as one of the 128 operations that tokio allows a task's turn. A turn then writes 256 KiB
+/// and not megabytes, and a vote does not wait long for the thread.
+const BYTES_PER_OPERATION: usize = 2 * 1024;
+
+/// A group of accounts that holds less than one part in this many of a spent pool may still queue a whole answer.
+const LIGHT_GROUP_ONE_IN: usize = 32;
+
 /// A peer that takes no byte for this long is dropped.
 const STALL: Duration = Duration::from_secs(10);
 
@@ -53,6 +62,16 @@ const STALL: Duration = Duration::from_secs(10);
 pub(crate) struct Pool {
     bytes: AtomicUsize,
     most: AtomicUsize,
+    /// The bytes of each group of accounts. A group can open enough connections to take all the small shares.
+    groups: PerKey<Account, AtomicUsize>,
+}
+
+/// What one outbox has taken from its pool.
+#[derive(Default)]
+struct Charge {
+    bytes: usize,
+    /// The group that it is counted against, with that group's bytes.
+    group: Option<(Account, Arc<AtomicUsize>)>,
 }
 
 #[derive(Default)]
@@ -64,6 +83,7 @@ pub(crate) struct Outbox {
     /// Charged to the pool until the reply comes, each with when it was made.
     reservations: Mutex<BTreeMap<Tag, (usize, Instant)>>,
     pool: Arc<Pool>,
+    charge: Mutex<Charge>,
     filled: Notify,
     drained: Notify,
 }
@@ -76,7 +96,7 @@ struct Run<'a> {
 
 impl Default for Pool {
     fn default() -> Self {
-        Self { bytes: AtomicUsize::new(0), most: AtomicUsize::new(POOL_BYTES) }
+        Self { bytes: AtomicUsize::new(0), most: AtomicUsize::new(POOL_BYTES), groups: PerKey::default() }
     }
 }
 
@@ -98,9 +118,8 @@ impl Pool {
     }
 
     /// Beyond three quarters, only for a connection that has nothing else. The last eighth is never reserved.
-    fn reserve(&self, size: usize, is_first: bool) -> bool {
-        let most = self.most.load(SeqCst) / 8 * if is_first { 7 } else { 6 };
-        self.bytes.fetch_update(SeqCst, SeqCst, |bytes| (bytes < most).then_some(bytes + size)).is_ok()
+    fn may_reserve(&self, is_first: bool) -> bool {
+        self.bytes.load(SeqCst) < self.most.load(SeqCst) / 8 * if is_first { 7 } else { 6 }
     }
 }
 
@@ -111,17 +130,49 @@ impl Outbox {
         outbox
     }
 
+    /// Counts this outbox against the group of this account from now on.
+    pub fn charge_to(&self, account: Account) {
+        let (mut charge, group) = (self.charge.lock(), account.group());
+        if charge.group.as_ref().is_none_or(|(charged, _)| *charged != group) {
+            let bytes = self.pool.groups.get(group, AtomicUsize::default);
+            bytes.fetch_add(charge.bytes, SeqCst);
+            if let Some((_, earlier)) = charge.group.replace((group, bytes)) {
+                earlier.fetch_sub(charge.bytes, SeqCst);
+            }
+        }
+    }
+
+    fn take_from_pool(&self, size: usize) {
+        let mut charge = self.charge.lock();
+        charge.bytes += size;
+        self.pool.bytes.fetch_add(size, SeqCst);
+        charge.group.iter().for_each(|(_, bytes)| _ = bytes.fetch_add(size, SeqCst));
+    }
+
+    fn return_to_pool(&self, size: usize) {
+        let mut charge = self.charge.lock();
+        charge.bytes -= size;
+        self.pool.bytes.fetch_sub(size, SeqCst);
+        charge.group.iter().for_each(|(_, bytes)| _ = bytes.fetch_sub(size, SeqCst));
+    }
+
+    fn is_of_a_light_group(&self) -> bool {
+        let light = self.pool.most.load(SeqCst) / LIGHT_GROUP_ONE_IN;
+        self.charge.lock().group.as_ref().is_some_and(|(_, bytes)| bytes.load(SeqCst) < light)
+    }
+
     /// False if the frame was dropped for lack of room.
     pub fn push(&self, frame: Frame, due: Instant) -> bool {
         let size = frame.size();
         let reserved = frame.tag.map_or(0, |tag| self.release(tag));
         let mut frames = self.frames.lock();
         let backlog = self.bytes.load(SeqCst) + size;
-        if size > reserved && backlog > self.pool.share() {
+        let fits = backlog <= self.pool.share() || backlog <= ONE_ANSWER_BYTES && self.is_of_a_light_group();
+        if size > reserved && !fits {
             return false;
         }
         self.bytes.fetch_add(size, SeqCst);
-        self.pool.bytes.fetch_add(size, SeqCst);
+        self.take_from_pool(size);
         frames.push_back((due, frame));
         let first = frames.len() == 1;
         drop(frames);
@@ -146,17 +197,21 @@ impl Outbox {
     fn try_reserve(&self, tag: Tag, size: usize) -> bool {
         let (mut reservations, now) = (self.reservations.lock(), Instant::now());
         for (_, (unanswered, _)) in reservations.extract_if(.., |_, (_, since)| now > *since + STALL) {
-            self.pool.bytes.fetch_sub(unanswered, SeqCst);
+            self.return_to_pool(unanswered);
         }
-        let granted = self.pool.reserve(size, reservations.is_empty() && self.backlog() == 0);
-        reservations.extend(granted.then_some((tag, (size, now))));
+        let is_first = reservations.is_empty() && self.backlog() == 0;
+        let granted = self.pool.may_reserve(is_first) || is_first && self.is_of_a_light_group();
+        if granted {
+            self.take_from_pool(size);
+            reservations.insert(tag, (size, now));
+        }
         granted
     }
 
     /// Returns how much was reserved.
     fn release(&self, tag: Tag) -> usize {
         let Some((size, _)) = self.reservations.lock().remove(&tag) else { return 0 };
-        self.pool.bytes.fetch_sub(size, SeqCst);
+        self.return_to_pool(size);
         size
     }
 
@@ -201,9 +256,13 @@ impl Outbox {
             let mut slices: Vec<_> = run.frames.iter().flat_map(Frame::parts).map(IoSlice::new).collect();
             let mut unwritten = slices.as_mut_slice();
             while !unwritten.is_empty() {
-                match timeout(STALL, writer.write_vectored(unwritten)).await?? {
-                    0 => return Err(LinkError::Closed),
-                    written => IoSlice::advance_slices(&mut unwritten, written),
+                let written = timeout(STALL, writer.write_vectored(unwritten)).await??;
+                if written == 0 {
+                    return Err(LinkError::Closed);
+                }
+                IoSlice::advance_slices(&mut unwritten, written);
+                for _ in 0..written / BYTES_PER_OPERATION {
+                    consume_budget().await;
                 }
             }
             timeout(STALL, writer.flush()).await??;
@@ -227,7 +286,7 @@ impl Run<'_> {
 impl Drop for Run<'_> {
     fn drop(&mut self) {
         let bytes = self.bytes();
-        self.outbox.pool.bytes.fetch_sub(bytes, SeqCst);
+        self.outbox.return_to_pool(bytes);
         if self.outbox.bytes.fetch_sub(bytes, SeqCst) >= ALLOWANCE_BYTES {
             self.outbox.drained.notify_waiters();
         }
@@ -236,8 +295,8 @@ impl Drop for Run<'_> {
 
 impl Drop for Outbox {
     fn drop(&mut self) {
-        let reserved: usize = self.reservations.get_mut().values().map(|(size, _)| size).sum();
-        self.pool.bytes.fetch_sub(*self.bytes.get_mut() + reserved, SeqCst);
+        let bytes = self.charge.get_mut().bytes;
+        self.return_to_pool(bytes);
     }
 }
 
@@ -266,6 +325,23 @@ mod tests {
         assert!(Outbox::sharing(&pool).push(chunk, Instant::now()));
         drop(outboxes);
         assert_eq!(pool.bytes.load(SeqCst), 0);
+    }
+
+    #[test]
+    fn a_group_that_spends_the_whole_pool_stops_no_other_groups_download() {
+        let pool = Arc::<Pool>::default();
+        let outbox_of = |account| {
+            let outbox = Outbox::sharing(&pool);
+            outbox.charge_to(account);
+            outbox
+        };
+        let hoarders = Vec::from_iter((0..200).map(|_| outbox_of(Account::Strangers)));
+        hoarders.iter().for_each(|hoarder| _ = fill(hoarder));
+        let chunk = Frame::of(&vec![0u8; 1 << 20]).unwrap();
+        for (account, is_served) in [(Account::Strangers, false), (Account::Newcomers, true)] {
+            assert_eq!(outbox_of(account).try_reserve(Tag(0), 1 << 20), is_served);
+            assert_eq!(outbox_of(account).push(chunk.clone(), Instant::now()), is_served);
+        }
     }
 
     #[test]

@@ -194,7 +194,11 @@ impl<I: Inbox> Acceptor<I> {
                     return Err(refuse(connection, Refusal::Full).await);
                 };
                 let (from, is_further) = (Peer::Client(link), hello.strand > 0);
-                let turns = || self.turns.of(self.inbox.account(from), is_further);
+                let turns = || {
+                    let account = self.inbox.account(from);
+                    outbox.charge_to(account);
+                    self.turns.of(account, is_further)
+                };
                 let ended = tokio::select! {
                     ended = in_turn(self.converse(connection, from, hello.lane, &outbox, path.as_ref()), turns) => ended,
                     _ = displaced => Err(LinkError::Closed),
