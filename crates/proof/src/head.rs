@@ -51,6 +51,17 @@ impl Head {
     }
 }
 
+impl Block {
+    /// For bounds on memory: decoded, the block takes up to twice this. That is its encoded size, but for the labels
+    /// of metadata, which may take ten bytes on the wire and a hundred in a map.
+    pub fn held_bytes(&self) -> usize {
+        const LABEL_BYTES: usize = 48;
+        let metadata = self.batch.entries.iter().filter_map(|entry| entry.signed.request.metadata());
+        let labels: usize = metadata.map(|metadata| metadata.len()).sum();
+        borsh::object_length(self).expect("counting bytes cannot fail") + labels * LABEL_BYTES
+    }
+}
+
 impl Batch {
     pub fn hash(&self) -> Hash {
         Hash::of("keel/batch/1", self)

@@ -247,6 +247,14 @@ impl Request {
         self.content().filter(|content| content.size > INLINE_BYTES)
     }
 
+    pub(crate) fn metadata(&self) -> Option<&Metadata> {
+        match &self.op {
+            Op::Save { metadata, .. } => Some(metadata),
+            Op::Call(call) => call.action.metadata(),
+            _ => None,
+        }
+    }
+
     /// Refuses a request that no ring would take, whatever its state.
     pub fn check_shape(&self) -> Result<(), Invalid> {
         if self.key.path.len() > PATH_BYTES {
@@ -255,16 +263,15 @@ impl Request {
         if let Op::Move(moves) = &self.op {
             Move::check_shape(moves, &self.key.path)?;
         }
-        let (needs_path, metadata) = match &self.op {
-            Op::Save { metadata, .. } => (true, Some(metadata)),
-            Op::Delete { .. } => (true, None),
-            Op::Call(call) => (!matches!(call.action, Action::Configure(_)), call.action.metadata()),
-            _ => (false, None),
+        let needs_path = match &self.op {
+            Op::Save { .. } | Op::Delete { .. } => true,
+            Op::Call(call) => !matches!(call.action, Action::Configure(_)),
+            _ => false,
         };
         if needs_path && self.key.path.is_empty() {
             return Err(Invalid::Malformed("a file needs a path"));
         }
-        if let Some(metadata) = metadata
+        if let Some(metadata) = self.metadata()
             && metadata.iter().map(|(name, value)| 8 + name.len() + value.len()).sum::<usize>()
                 > METADATA_BYTES
         {

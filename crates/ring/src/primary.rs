@@ -185,6 +185,7 @@ impl Primary {
         }
         self.seats.hand_down(step, &mut self.checkpoints.newborn);
         self.checkpoints.tick(step, &self.seats);
+        self.seats.trim_recent_blocks();
         if self.seats.have_retired(step) {
             // The key could be stolen later, to make an old epoch pass as current.
             step.rare(RingId::CATALOG, "erased its key on retiring");

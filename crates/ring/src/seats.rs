@@ -8,6 +8,7 @@ use std::collections::btree_map::Entry;
 use keel_machine::Snapshot;
 use keel_proof::{Lineage, RingId, Succession};
 
+use crate::blocks::chain::trim_recent;
 use crate::record::SeatRecord;
 use crate::seat::{Bequest, Seat};
 use crate::step::Step;
@@ -107,6 +108,11 @@ impl Seats {
                 }
             }
         }
+    }
+
+    /// Bounds the memory of all the seats' recent blocks together.
+    pub fn trim_recent_blocks(&mut self) {
+        trim_recent(self.iter_mut().map(Seat::chain_mut).collect());
     }
 
     /// Whether we want no seat, and every ring that knew our present key has gone on without us.

@@ -17,13 +17,16 @@ const LEAST: u64 = 16 * MIB;
 /// About what the connection of a quiet client takes.
 const CLIENT_BYTES: u64 = 32 * 1024;
 
+/// About what the new nodes of one small save take, until a checkpoint has stored them.
+const UPDATE_BYTES: u64 = 4 * 1024;
+
 /// Clients send a secondary nothing but reads.
 const READ_BYTES: usize = 16 * 1024;
 
 /// Huge pages spare a little CPU, and leave some 40 MB unused.
 const HUGE_PAGES_FROM: u64 = 512 * MIB;
 
-/// In bytes, but for `clients`.
+/// In bytes, but for `clients` and `unstored_updates`.
 pub(crate) struct Shares {
     /// For the store's caches and buffers.
     pub store: u64,
@@ -31,8 +34,10 @@ pub(crate) struct Shares {
     pub replies: usize,
     /// For the messages that wait for one part, from servers or from clients. Content has half as much again.
     pub queue: usize,
-    /// For recent blocks, as encoded. Decoded, they take up to twice that.
+    /// For recent blocks, which take up to twice this.
     pub blocks: usize,
+    /// How many small saves the followed rings may leave for their next checkpoints.
+    pub unstored_updates: usize,
     /// How many may be connected.
     pub clients: usize,
     /// These are for each peer, and are seldom full. On a secondary they come out of what the other shares leave spare.
@@ -48,7 +53,8 @@ impl Shares {
                 store: memory / 8 * 3,
                 replies: size(memory / 4),
                 queue: size(memory / 16),
-                blocks: usize::MAX,
+                blocks: size(memory / 8),
+                unstored_updates: usize::MAX,
                 clients: size(memory / CLIENT_BYTES),
                 buffers: Buffers::default(),
                 huge_pages: true,
@@ -60,6 +66,7 @@ impl Shares {
                     replies: size(8 * part),
                     queue: size(2 * part),
                     blocks: size(3 * part),
+                    unstored_updates: size((LEAST / 4 + 8 * part) / UPDATE_BYTES),
                     clients: size(12 * part / CLIENT_BYTES),
                     buffers: Buffers {
                         arriving: size(8 * part),

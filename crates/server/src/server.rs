@@ -193,7 +193,8 @@ fn machine(
         Part::Ring => Box::new(keel_ring::Primary::new(context, recovered, now)),
         Part::Tree => {
             let memory = config.memory(context.directory.servers[&context.me].role);
-            Box::new(keel_tree::Holder::new(context, recovered, now).keeping(memory.blocks))
+            let holder = keel_tree::Holder::new(context, recovered, now);
+            Box::new(holder.keeping(memory.blocks).storing_after(memory.unstored_updates))
         }
         Part::Depot => Box::new(keel_depot::Depot::new(context, now, config.periods())),
     }

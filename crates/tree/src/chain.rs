@@ -32,7 +32,9 @@ pub struct Chain {
 /// At least one block, and the certificate of the last.
 struct Stretch {
     arrived: Instant,
+    /// As encoded, and as held.
     bytes: usize,
+    held_bytes: usize,
     blocks: Vec<Arc<Block>>,
     certificate: Certificate,
 }
@@ -80,8 +82,9 @@ impl Chain {
         }
         if !blocks.is_empty() && bytes <= STRETCH_BYTES {
             let certificate = (*snapshot.certificate).clone();
-            self.window.push_back(Stretch { arrived: now, bytes, blocks, certificate });
-            self.window_bytes += bytes;
+            let held_bytes = blocks.iter().map(|block| block.held_bytes()).sum();
+            self.window.push_back(Stretch { arrived: now, bytes, held_bytes, blocks, certificate });
+            self.window_bytes += held_bytes;
         }
         while let Some(oldest) = self.window.front()
             && (now.since(oldest.arrived) > WINDOW || self.window_bytes > WINDOW_BYTES)
@@ -91,13 +94,13 @@ impl Chain {
         self.snapshot = snapshot;
     }
 
-    /// As they are encoded.
+    /// See [`Block::held_bytes`].
     pub fn block_bytes(&self) -> usize {
         self.window_bytes
     }
 
     pub fn forget_oldest_blocks(&mut self) {
-        self.window_bytes -= self.window.pop_front().map_or(0, |oldest| oldest.bytes);
+        self.window_bytes -= self.window.pop_front().map_or(0, |oldest| oldest.held_bytes);
     }
 
     pub fn forget_blocks(&mut self) {

@@ -24,6 +24,8 @@ pub struct Holder {
     shared: Shared,
     /// The most that the recent blocks of all rings may take together.
     block_bytes: usize,
+    /// The most updates, in small saves, that all followed rings together may leave for their next checkpoints.
+    unstored_updates: usize,
     /// The ring that last spent from the budget. Those after it are polled first, so that none starves.
     spent_last: RingId,
     /// Whether there are new holdings, whose timers are not yet set.
@@ -40,6 +42,7 @@ impl Holder {
             layout: Layout::default(),
             shared: Shared::default(),
             block_bytes: usize::MAX,
+            unstored_updates: usize::MAX,
             spent_last: RingId::CATALOG,
             unpolled: false,
             stopping: false,
@@ -55,6 +58,11 @@ impl Holder {
     /// Limits the recent blocks that are kept for children. One that is further behind copies the state.
     pub fn keeping(self, block_bytes: usize) -> Self {
         Self { block_bytes, ..self }
+    }
+
+    /// Limits the updates whose nodes are only in memory, by checkpointing sooner.
+    pub fn storing_after(self, unstored_updates: usize) -> Self {
+        Self { unstored_updates, ..self }
     }
 
     fn hold_our_share(&mut self) {
@@ -194,6 +202,15 @@ impl Holder {
         }
     }
 
+    /// The ring that has changed most goes first.
+    fn hasten_a_checkpoint(&mut self) {
+        if self.holdings.values().map(Holding::unstored_updates).sum::<usize>() > self.unstored_updates
+            && let Some(busiest) = self.holdings.values_mut().max_by_key(|holding| holding.unstored_updates())
+        {
+            busiest.checkpoint_soon();
+        }
+    }
+
     fn follow_layout(&mut self, out: &mut Vec<Action>) {
         let Some(catalog) = self.holdings.get(&RingId::CATALOG).and_then(Holding::served) else { return };
         // On a damaged disk we try again when the state has been copied anew.
@@ -226,6 +243,7 @@ impl Machine for Holder {
 
     fn poll(&mut self, now: Now, out: &mut Vec<Action>) {
         self.follow_layout(out);
+        self.hasten_a_checkpoint();
         self.for_each_holding(now, out, Holding::poll);
         self.trim_blocks();
         self.unpolled = false;

@@ -106,6 +106,15 @@ impl Holding {
         self.chain.as_ref().map_or(0, Chain::block_bytes)
     }
 
+    /// In small saves: what we have followed since the last checkpoint began.
+    pub fn unstored_updates(&self) -> usize {
+        self.following.as_ref().map_or(0, |following| following.updates)
+    }
+
+    pub fn checkpoint_soon(&mut self) {
+        self.following.iter_mut().for_each(|following| following.checkpoint_at = Instant::default());
+    }
+
     pub fn forget_oldest_blocks(&mut self) {
         self.chain.iter_mut().for_each(Chain::forget_oldest_blocks);
     }

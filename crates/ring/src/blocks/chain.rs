@@ -23,6 +23,9 @@ pub(crate) const RECENT_BLOCKS: usize = 64;
 /// Bounds the memory of a very busy ring's past.
 const RECENT_WEIGHT: usize = 128 * 1024 * 1024;
 
+/// The same for all of a server's rings together, since one user can keep them all busy.
+const ALL_RECENT_WEIGHT: usize = RECENT_WEIGHT * 3 / 2;
+
 /// What an entry costs in memory beyond its encoding. A block costs as much as four.
 const ENTRY_OVERHEAD: usize = 1024;
 
@@ -36,8 +39,7 @@ pub(crate) struct Held {
 
 impl Held {
     pub fn new(block: Arc<Block>, executed: Executed, on_trust: Option<View>) -> Self {
-        let encoded = borsh::object_length(&block).expect("counting bytes cannot fail");
-        let weight = encoded + ENTRY_OVERHEAD * (4 + block.batch.entries.len());
+        let weight = block.held_bytes() + ENTRY_OVERHEAD * (4 + block.batch.entries.len());
         Self { block, executed, on_trust, weight }
     }
 }
@@ -52,6 +54,15 @@ pub(crate) struct Chain {
     /// With the weight of each.
     recent_order: VecDeque<(Hash, usize)>,
     recent_weight: usize,
+}
+
+/// The ring that keeps the most gives way.
+pub(crate) fn trim_recent(mut chains: Vec<&mut Chain>) {
+    while chains.iter().map(|chain| chain.recent_weight).sum::<usize>() > ALL_RECENT_WEIGHT
+        && let Some(largest) = chains.iter_mut().max_by_key(|chain| chain.recent_weight)
+    {
+        largest.forget_oldest();
+    }
 }
 
 impl Chain {
@@ -177,15 +188,20 @@ impl Chain {
             self.recent_order.push_back((hash, held.weight));
         }
         while self.recent_order.len() > RECENT_BLOCKS {
-            let (oldest, weight) = self.recent_order[0];
+            let (oldest, _) = self.recent_order[0];
             let age = self.last.head.time.since(self.recent[&oldest].head.time);
             if age <= RECENT && self.recent_weight <= RECENT_WEIGHT {
                 break;
             }
-            self.recent_weight -= weight;
-            self.recent.remove(&oldest);
-            self.recent_order.pop_front();
+            self.forget_oldest();
         }
         held
+    }
+
+    fn forget_oldest(&mut self) {
+        if let Some((oldest, weight)) = self.recent_order.pop_front() {
+            self.recent_weight -= weight;
+            self.recent.remove(&oldest);
+        }
     }
 }

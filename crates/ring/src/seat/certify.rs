@@ -13,6 +13,7 @@ use keel_wire::reply::Reply;
 use keel_wire::ring::Vote;
 
 use super::Seat;
+use crate::blocks::Chain;
 use crate::blocks::Tip;
 use crate::pbft::Pbft;
 use crate::pool::waiters::Waiter;
@@ -23,6 +24,10 @@ use crate::step::Step;
 const LOG_SPACING: Duration = Duration::from_millis(100);
 
 impl Seat {
+    pub fn chain_mut(&mut self) -> &mut Chain {
+        &mut self.chain
+    }
+
     pub(super) fn on_certificate(
         &mut self,
         step: &mut Step,

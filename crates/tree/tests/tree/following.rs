@@ -320,3 +320,17 @@ fn everyone_learns_a_new_layout() {
         world.directory.servers.len()
     );
 }
+
+#[test]
+fn a_secondary_with_little_memory_checkpoints_sooner() {
+    let mut world = World::new(1);
+    let server = world.ranked(MEMBERLESS)[0];
+    let stored =
+        |world: &World| world.disks[&server].checkpoints.lock().unwrap()[&RING].certificate.head.height;
+    world.store_after(server, 5);
+    assert!(world.is_current(server));
+    let before = stored(&world);
+    (0..6).for_each(|file| world.save(&file.to_string(), b"x"));
+    world.run(ms(1000));
+    assert!(stored(&world) > before);
+}

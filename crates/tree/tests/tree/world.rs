@@ -155,6 +155,11 @@ impl World {
         self.holders.insert(server, holder.keeping(block_bytes));
     }
 
+    pub fn store_after(&mut self, server: ServerId, updates: usize) {
+        let holder = self.holders.remove(&server).unwrap();
+        self.holders.insert(server, holder.storing_after(updates));
+    }
+
     pub fn wipe(&mut self, server: ServerId) {
         self.disks.insert(server, Arc::default());
         self.restart(server);

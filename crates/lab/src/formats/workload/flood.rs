@@ -44,6 +44,7 @@ pub enum FloodKind {
     FreshReads,
     Saves,
     LargeSaves,
+    Labels,
     Shares,
     ForgedEpochs,
     Uploads,

@@ -104,6 +104,11 @@ impl Messages {
             }
             FloodKind::Saves => self.submit(|it| it.save(0)),
             FloodKind::LargeSaves => self.submit(|it| it.save(INLINE_BYTES as usize)),
+            FloodKind::Labels => self.submit(|it| {
+                let label =
+                    |nth: u8| (0..16).map(move |other| format!("{}{other:x}", char::from(b'a' + nth)));
+                it.save_with(0, (0..25).flat_map(label).map(|label| (label, Blob::default())).collect())
+            }),
             FloodKind::Shares => self.submit(|it| {
                 let grants = (0..1900).map(|_| (PublicKey(it.unique().0), Some(Right::Read))).collect();
                 it.update("", Op::Share { grants }, Blob::default())
@@ -200,14 +205,14 @@ impl Messages {
         Update { entry: Entry { signed: request.sign(&self.author), receipts: Vec::new() }, content }
     }
 
-    /// The bytes are always the same, so that a run does not fill the disk.
     fn save(&mut self, size: usize) -> Update {
+        self.save_with(size, Metadata::new())
+    }
+
+    /// The bytes are always the same, so that a run does not fill the disk.
+    fn save_with(&mut self, size: usize, metadata: Metadata) -> Update {
         let bytes = Blob::from(vec![7; size]);
-        let op = Op::Save {
-            condition: Condition::Always,
-            content: Content::of_chunk(&bytes),
-            metadata: Metadata::new(),
-        };
+        let op = Op::Save { condition: Condition::Always, content: Content::of_chunk(&bytes), metadata };
         let path = format!("file{}", self.nonce);
         self.update(&path, op, bytes)
     }
