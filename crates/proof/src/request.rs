@@ -247,7 +247,7 @@ impl Request {
         self.content().filter(|content| content.size > INLINE_BYTES)
     }
 
-    pub(crate) fn metadata(&self) -> Option<&Metadata> {
+    pub fn metadata(&self) -> Option<&Metadata> {
         match &self.op {
             Op::Save { metadata, .. } => Some(metadata),
             Op::Call(call) => call.action.metadata(),

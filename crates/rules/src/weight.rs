@@ -17,6 +17,9 @@ const RECEIPT_WEIGHT: usize = 4 * 1024;
 /// Moving one file: two changes to the map with no signature, and a copy of metadata that the request does not carry.
 const MOVE_WEIGHT: usize = ENTRY_WEIGHT + METADATA_BYTES;
 
+/// Each label of metadata is decoded into an allocation of its own, in every copy of the request and of its version.
+const LABEL_WEIGHT: usize = 128;
+
 /// Looking for a call's token, and recording it at a random place in the map.
 const TOKEN_WEIGHT: usize = ENTRY_WEIGHT / 2;
 
@@ -38,6 +41,7 @@ pub fn weight(entry: &Entry) -> usize {
         + call
         + moved * MOVE_WEIGHT
         + content
+        + request.metadata().map_or(0, |metadata| metadata.len() * LABEL_WEIGHT)
         + encoded_size(entry) * per_byte
         + entry.receipts.len() * RECEIPT_WEIGHT
 }

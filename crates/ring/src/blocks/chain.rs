@@ -205,3 +205,30 @@ impl Chain {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use keel_proof::map::MemoryNodes;
+    use keel_proof::state::State;
+    use keel_proof::{ClusterId, Epoch, Head, KeyRange, RingId, Time};
+
+    use super::*;
+
+    fn with_recent_weight(mebibytes: u32) -> Chain {
+        let (cluster, ring, hash) = (ClusterId::default(), RingId(1), Hash::default());
+        let (range, epoch, height, time) = (KeyRange::born_in(ring), Epoch(0), Height(0), Time(0));
+        let (parent, batch, root, handover) = (hash, hash, hash, None);
+        let head = Head { cluster, ring, range, epoch, height, parent, time, batch, root, handover };
+        let mut chain = Chain::new(Executed::at(head, State::empty(Arc::new(MemoryNodes::default()))));
+        chain.recent_order.extend((0..mebibytes).map(|_| (hash, 1 << 20)));
+        chain.recent_weight = (mebibytes as usize) << 20;
+        chain
+    }
+
+    #[test]
+    fn the_busiest_rings_give_up_their_past_so_that_all_fit_in_one_bound() {
+        let mut chains = [128, 128, 2].map(with_recent_weight);
+        trim_recent(chains.iter_mut().collect());
+        assert_eq!(chains.map(|chain| chain.recent_weight >> 20), [95, 95, 2]);
+    }
+}
