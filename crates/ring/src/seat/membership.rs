@@ -12,7 +12,8 @@
 use std::time::Duration;
 
 use keel_machine::{Action, Event, Instant, Part, Ticket, Write};
-use keel_proof::{Epoch, Head, Mandate, Op, RingId, ServerId};
+use keel_proof::{Entry, Epoch, Head, Mandate, Op, RingId, ServerId};
+use keel_rules::{ENTRY_WEIGHT, weight};
 use keel_wire::admin::Stocktaking;
 use keel_wire::ring::ToMember;
 
@@ -42,6 +43,8 @@ pub(super) struct Membership {
     joining_sync: Ticket,
     pub stocktaking: Option<Stocktaking>,
     pub updates: u64,
+    /// The same, counted in small saves.
+    weighed_updates: u64,
     /// In a row, that ended with something lacking.
     failed_searches: u32,
     /// We hold nothing of this ring any more.
@@ -54,6 +57,7 @@ pub(super) struct Membership {
 impl Membership {
     pub fn count(&mut self, held: &Held) {
         self.updates += held.executed.outcomes.len() as u64;
+        self.weighed_updates += held.block.batch.entries.iter().map(in_small_saves).sum::<u64>();
         let Some(stocktaking) = &mut self.stocktaking else { return };
         for (entry, (_, outcome)) in held.block.batch.entries.iter().zip(&held.executed.outcomes) {
             if let Some(content) = entry.signed.request.content().filter(|_| outcome.is_applied()) {
@@ -63,10 +67,16 @@ impl Membership {
     }
 }
 
+/// Content is left out, since it does not wait in memory for a checkpoint.
+fn in_small_saves(entry: &Entry) -> u64 {
+    let content = entry.signed.request.inline_content().map_or(0, |content| content.size);
+    (weight(entry) as u64 - content) / ENTRY_WEIGHT as u64
+}
+
 impl Seat {
-    /// How many it has made final since the server started.
+    /// How many it has made final since the server started. A heavy update counts as several.
     pub fn updates(&self) -> u64 {
-        self.membership.updates
+        self.membership.weighed_updates
     }
 
     pub fn wants_a_seat(&self) -> bool {
