@@ -57,6 +57,9 @@ const LIGHT_GROUP_ONE_IN: usize = 32;
 /// A peer that takes no byte for this long is dropped.
 const STALL: Duration = Duration::from_secs(10);
 
+/// How long after the last write a filler follows, whose acknowledgement shows TCP a lost tail.
+const CHASE: Duration = Duration::from_millis(5);
+
 /// The bytes that wait in a group of outboxes. Three quarters go to whoever comes first. The rest goes
 /// in small shares, so that connections which never read leave room for the large answers of the others.
 pub(crate) struct Pool {
@@ -89,9 +92,9 @@ pub(crate) struct Outbox {
 }
 
 /// Frames that have left the queue, and are still charged to it.
-struct Run<'a> {
+pub(crate) struct Run<'a> {
     outbox: &'a Outbox,
-    frames: Vec<Frame>,
+    pub frames: Vec<Frame>,
 }
 
 impl Default for Pool {
@@ -244,11 +247,18 @@ impl Outbox {
         &self,
         mut writer: impl AsyncWrite + Unpin,
         meter: &Meter,
+        chases: bool,
     ) -> Result<Infallible, LinkError> {
+        let mut owes_filler = false;
         loop {
             let next = self.frames.lock().front().map(|(due, _)| *due);
             let Some(due) = next else {
-                self.filled.notified().await;
+                if !owes_filler {
+                    self.filled.notified().await;
+                } else if timeout(CHASE, self.filled.notified()).await.is_err() {
+                    timeout(STALL, Frame::filler(1).write_to(&mut writer)).await??;
+                    owes_filler = false;
+                }
                 continue;
             };
             sleep_until(due).await;
@@ -267,7 +277,16 @@ impl Outbox {
             }
             timeout(STALL, writer.flush()).await??;
             meter.count_sent(&run.frames);
+            owes_filler = chases;
         }
+    }
+
+    /// Gives the frames that wait, as soon as there are any.
+    pub async fn next_run(&self) -> Run<'_> {
+        while self.is_empty() {
+            self.filled.notified().await;
+        }
+        self.take(Instant::now(), RUN_FRAMES)
     }
 
     fn take(&self, due_by: Instant, most: usize) -> Run<'_> {
@@ -366,7 +385,7 @@ mod tests {
     async fn a_peer_that_never_reads_is_dropped() {
         let (outbox, (writer, _unread)) = (Outbox::default(), tokio::io::duplex(1024));
         fill(&outbox);
-        assert_eq!(outbox.pump(writer, &Meter::default()).await, Err(LinkError::TimedOut));
+        assert_eq!(outbox.pump(writer, &Meter::default(), false).await, Err(LinkError::TimedOut));
         outbox.discard_older_than(Duration::ZERO);
         assert_eq!(outbox.bytes.load(SeqCst), 0);
     }
