@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::time::{Duration, Instant};
 
-use keel_proof::{Role, Server};
+use keel_proof::Server;
 use keel_wire::{FRAME_BYTES, Lane, Message};
 use tokio::io::AsyncRead;
 use tokio::sync::Notify;
@@ -16,7 +16,6 @@ use tokio_rustls::{TlsConnector, client::TlsStream};
 use crate::hello::{GREETING_BYTES, Hello, Welcome};
 use crate::outbox::{Outbox, Pool};
 use crate::strands::Traffic;
-use crate::trial::TRIAL;
 use crate::{Endpoint, Frame, LinkError, Meter, Refusal, entropy, frame, haul, socket, tls};
 
 /// Covers the kernel's first repeat of a lost SYN. Its later ones are slower than dialling afresh.
@@ -28,13 +27,13 @@ const NEARBY: Duration = Duration::from_millis(4);
 /// For each of the TLS handshake and the greeting.
 pub(crate) const HANDSHAKE: Duration = Duration::from_secs(5);
 
-pub(crate) const FIRST_PAUSE: Duration = Duration::from_millis(25);
-pub(crate) const LONGEST_PAUSE: Duration = Duration::from_millis(500);
+const FIRST_PAUSE: Duration = Duration::from_millis(25);
+const LONGEST_PAUSE: Duration = Duration::from_millis(500);
 /// A full server pays for a whole handshake before it can refuse, and those it refuses may be thousands.
 const FULL_PAUSE: Duration = Duration::from_secs(5);
 
 /// How long a frame outlives failed dials. After that, whoever sent it has sent something newer.
-pub(crate) const KEEP_UNSENT: Duration = Duration::from_secs(1);
+const KEEP_UNSENT: Duration = Duration::from_secs(1);
 
 /// A link that goes unused for one whole period is closed.
 pub(crate) const IDLE: Duration = Duration::from_secs(60);
@@ -75,8 +74,6 @@ struct Task {
     hello: Frame,
     is_further: bool,
     is_bulk_within_site: bool,
-    is_urgent_and_far: bool,
-    carries_proposals: bool,
     meter: Arc<Meter>,
     traffic: Arc<Traffic>,
     on_event: OnEvent,
@@ -97,11 +94,7 @@ impl Strand {
             address: to.address.clone(),
             connector: from.credentials.connector(to.identity),
             is_bulk_within_site: hello.lane == Lane::Bulk && hello.dialer.site == to.site,
-            is_urgent_and_far: hello.lane != Lane::Bulk && hello.dialer.site != to.site,
-            carries_proposals: hello.lane == Lane::Batches
-                && hello.dialer.server.is_some()
-                && to.role == Role::Primary,
-            is_further: hello.strand > 0 && hello.lane == Lane::Bulk,
+            is_further: hello.strand > 0,
             hello: Frame::of(&hello).expect("a greeting is small"),
             meter: Arc::clone(from.meter()),
             traffic,
@@ -172,9 +165,7 @@ impl Task {
 
     async fn connect(self: &Arc<Self>) -> Result<Infallible, LinkError> {
         let began = Instant::now();
-        let mut stream = timeout(CONNECT, socket::connect(&self.address)).await??;
-        let round_trip = began.elapsed();
-        stream.restarts_bbr = TRIAL.restart && self.is_urgent_and_far;
+        let stream = timeout(CONNECT, socket::connect(&self.address)).await??;
         if self.is_bulk_within_site && self.traffic.quickest_dial(began.elapsed()) < NEARBY {
             socket::keep_queue_short(&stream)?;
         }
@@ -182,39 +173,23 @@ impl Task {
         let mut stream = timeout(HANDSHAKE, self.connector.connect(tls::any_name(), stream)).await??;
         self.hello.write_to(&mut stream).await?;
         if !self.is_further {
-            return self.converse(stream, round_trip).await;
+            return self.converse(stream).await;
         }
         let task = Arc::clone(self);
         haul::run(&haul::HAULERS, async move {
             haul::adopt(stream.get_mut().0)?;
-            task.converse(stream, round_trip).await
+            task.converse(stream).await
         })
         .await
     }
 
-    async fn converse(
-        &self,
-        stream: TlsStream<socket::Stream>,
-        round_trip: Duration,
-    ) -> Result<Infallible, LinkError> {
+    async fn converse(&self, stream: TlsStream<socket::Stream>) -> Result<Infallible, LinkError> {
         let (reader, writer) = tokio::io::split(stream);
         tokio::select! {
             ended = self.receive(reader) => ended,
-            ended = self.shared.outbox.pump(writer, &self.meter, TRIAL.chase && self.is_urgent_and_far) => ended,
-            never = self.open_window(round_trip) => match never {},
+            ended = self.shared.outbox.pump(writer, &self.meter) => ended,
             () = unused_for(IDLE, &self.shared.used) => Err(LinkError::Idle),
         }
-    }
-
-    /// Takes the connection through slow start with fillers.
-    async fn open_window(&self, round_trip: Duration) -> Infallible {
-        if TRIAL.warm && self.is_urgent_and_far && self.carries_proposals {
-            for doublings in 0..7 {
-                sleep(round_trip).await;
-                self.shared.outbox.push(Frame::filler((12 * 1024) << doublings), Instant::now());
-            }
-        }
-        std::future::pending().await
     }
 
     async fn receive(&self, mut reader: impl AsyncRead + Unpin) -> Result<Infallible, LinkError> {
@@ -225,9 +200,6 @@ impl Task {
         (self.on_event)(LinkEvent::Up);
         loop {
             let body = frame::read(&mut reader, FRAME_BYTES).await?;
-            if frame::is_filler(&body) {
-                continue;
-            }
             self.meter.count_received(&body);
             self.traffic.count(body.len());
             self.shared.used.store(true, SeqCst);

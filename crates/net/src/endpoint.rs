@@ -13,8 +13,8 @@ use crate::{Dialer, Dialled, Frame, LinkEvent};
 
 #[derive(Clone)]
 pub struct Endpoint {
-    pub(crate) cluster: ClusterId,
-    pub(crate) dialer: Dialer,
+    cluster: ClusterId,
+    dialer: Dialer,
     key: PublicKey,
     pub(crate) credentials: Arc<Credentials>,
     meter: Arc<Meter>,

@@ -4,21 +4,15 @@ use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::{Buf, BufMut, Bytes};
-use keel_proof::RingId;
-use keel_wire::ring::ToRing;
 use keel_wire::{FRAME_BYTES, Message, Tag};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
 use crate::LinkError;
-use crate::trial::TRIAL;
 
 pub(crate) const HEADER_BYTES: usize = 4;
 
 /// A chunk up to this size is copied into its frame.
 const COPIED_BYTES: usize = 128 * 1024;
-
-/// No message begins with this byte.
-const FILLER: u8 = 0xfe;
 
 /// An encoded message. Clones are cheap, so one encoding can go to many peers.
 #[derive(Clone, Debug)]
@@ -30,8 +24,6 @@ pub struct Frame {
     pub(crate) tag: Option<Tag>,
     /// See [`Message::save_content_bytes`].
     pub(crate) save_content_bytes: usize,
-    /// For a message between members.
-    pub(crate) ring: Option<RingId>,
 }
 
 /// Keeps as much of what is written as it has room for.
@@ -46,8 +38,7 @@ impl Frame {
         let tail = message.trailing_chunk().filter(|chunk| chunk.len() > COPIED_BYTES);
         let frame = Self::ending_in(message, tail.map(|chunk| chunk.0.clone()).unwrap_or_default())?;
         let tag = if let Message::Reply(tag, _) = message { Some(*tag) } else { None };
-        let ring = if let Message::Ring(ToRing::Member { ring, .. }) = message { Some(*ring) } else { None };
-        Some(Self { tag, ring, save_content_bytes: message.save_content_bytes(), ..frame })
+        Some(Self { tag, save_content_bytes: message.save_content_bytes(), ..frame })
     }
 
     pub(crate) fn of(value: &impl BorshSerialize) -> Option<Self> {
@@ -59,17 +50,12 @@ impl Frame {
         let room = HEADER_BYTES + length - tail.len();
         let mut head = Head { bytes: Vec::with_capacity(room), room };
         (length as u32, value).serialize(&mut head).ok()?;
-        Some(Self { head: head.bytes.into(), tail, tag: None, ring: None, save_content_bytes: 0 })
+        Some(Self { head: head.bytes.into(), tail, tag: None, save_content_bytes: 0 })
     }
 
     /// Any bytes at all, as a hostile peer might send. For tests and the lab.
     pub fn raw(bytes: impl Into<Bytes>) -> Self {
-        Self { head: bytes.into(), tail: Bytes::new(), tag: None, ring: None, save_content_bytes: 0 }
-    }
-
-    /// A frame that the receiver discards.
-    pub(crate) fn filler(bytes: usize) -> Self {
-        Self::raw([&(bytes as u32).to_le_bytes()[..], &vec![FILLER; bytes]].concat())
+        Self { head: bytes.into(), tail: Bytes::new(), tag: None, save_content_bytes: 0 }
     }
 
     pub(crate) fn size(&self) -> usize {
@@ -127,10 +113,6 @@ pub(crate) async fn read_up_to(
         }
     }
     Ok(())
-}
-
-pub(crate) fn is_filler(body: &[u8]) -> bool {
-    (TRIAL.chase || TRIAL.warm) && body.first() == Some(&FILLER)
 }
 
 pub(crate) fn decode<T: BorshDeserialize>(body: &[u8]) -> Result<T, LinkError> {

@@ -20,14 +20,12 @@ mod network;
 mod outbox;
 mod per_key;
 pub mod probe;
-mod quic;
 mod read_ahead;
 mod socket;
 mod strands;
 #[cfg(test)]
 mod tests;
 mod tls;
-mod trial;
 mod wan;
 
 pub use accept::Inbox;

@@ -1,7 +1,7 @@
 //! All the links of one server, by peer.
 
 use std::collections::HashMap;
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 
 use keel_machine::Peer;
 use keel_proof::{Directory, Server, ServerId};
@@ -11,8 +11,7 @@ use tokio::net::TcpListener;
 use tokio::runtime::Handle;
 
 use crate::accept::{Acceptor, Clients, Servers};
-use crate::trial::TRIAL;
-use crate::{Dialled, Endpoint, Frame, Inbox, LinkError, LinkEvent, Meter, Wan, quic};
+use crate::{Dialled, Endpoint, Frame, Inbox, LinkError, LinkEvent, Meter, Wan};
 
 pub struct Network {
     endpoint: Endpoint,
@@ -23,8 +22,6 @@ pub struct Network {
     clients: Arc<Clients>,
     buffers: Buffers,
     wan: Option<Arc<dyn Wan>>,
-    quic: RwLock<HashMap<ServerId, quic::Link>>,
-    udp: OnceLock<quinn::Endpoint>,
 }
 
 /// Limits on the memory of frames, in bytes.
@@ -48,19 +45,8 @@ impl Network {
     /// Must be called within a tokio runtime, on which all links then run.
     pub fn new(endpoint: Endpoint, directory: Arc<Directory>, wan: Option<Arc<dyn Wan>>) -> Self {
         let directory = Arc::new(RwLock::new(directory));
-        let (dialled, accepted, clients, buffers, quic, udp) = Default::default();
-        Self {
-            endpoint,
-            runtime: Handle::current(),
-            directory,
-            dialled,
-            accepted,
-            clients,
-            buffers,
-            wan,
-            quic,
-            udp,
-        }
+        let (dialled, accepted, clients, buffers) = Default::default();
+        Self { endpoint, runtime: Handle::current(), directory, dialled, accepted, clients, buffers, wan }
     }
 
     pub fn with_buffers(mut self, buffers: Buffers) -> Self {
@@ -73,19 +59,7 @@ impl Network {
         let (directory, peers) =
             (Arc::clone(&self.directory), (Arc::clone(&self.accepted), Arc::clone(&self.clients)));
         let acceptor = Acceptor::new(&self.endpoint, directory, peers, self.buffers, self.wan.clone(), inbox);
-        let acceptor = Arc::new(acceptor);
-        // The lab's delay in user space knows only TCP.
-        if TRIAL.quic && self.wan.is_none() {
-            let _entered = self.runtime.enter();
-            match listener.local_addr().and_then(|address| quic::bind(address, &self.endpoint)) {
-                Ok(udp) => {
-                    self.runtime.spawn(Arc::clone(&acceptor).run_quic(udp.clone()));
-                    _ = self.udp.set(udp);
-                }
-                Err(error) => tracing::warn!("cannot listen for QUIC: {error}"),
-            }
-        }
-        self.runtime.spawn(acceptor.run(listener));
+        self.runtime.spawn(Arc::new(acceptor).run(listener));
     }
 
     /// False if the message was dropped at once: the peer is unknown, gone or too far behind.
@@ -95,9 +69,6 @@ impl Network {
 
     pub fn send_frame(&self, to: Peer, lane: Lane, frame: Frame) -> bool {
         match to {
-            Peer::Server(server) if self.uses_quic(lane) => {
-                self.with_quic(server, |link| link.send(lane, frame)) == Some(true)
-            }
             Peer::Server(server) => self.with_link(server, lane, |link| link.send_frame(frame)) == Some(true),
             Peer::Client(link) => self.clients.send(link, frame),
         }
@@ -105,16 +76,13 @@ impl Network {
 
     /// Opens a link ahead of need, or keeps it open.
     pub fn warm(&self, server: ServerId, lane: Lane) {
-        if !self.uses_quic(lane) {
-            self.with_link(server, lane, Dialled::warm);
-        }
+        self.with_link(server, lane, Dialled::warm);
     }
 
     /// Closes the links to and from the servers whose key or address is no longer listed.
     pub fn set_directory(&self, new: Arc<Directory>) {
         let old = std::mem::replace(&mut *self.directory.write(), Arc::clone(&new));
         self.dialled.write().retain(|(server, _), _| old.servers.get(server) == new.servers.get(server));
-        self.quic.write().retain(|server, _| old.servers.get(server) == new.servers.get(server));
         self.accepted.lock().retain(|(server, ..), _| old.servers.get(server) == new.servers.get(server));
     }
 
@@ -130,20 +98,6 @@ impl Network {
 
     pub fn meter(&self) -> &Meter {
         self.endpoint.meter()
-    }
-
-    fn uses_quic(&self, lane: Lane) -> bool {
-        lane != Lane::Bulk && self.udp.get().is_some()
-    }
-
-    fn with_quic<T>(&self, server: ServerId, act: impl FnOnce(&quic::Link) -> T) -> Option<T> {
-        if let Some(link) = self.quic.read().get(&server) {
-            return Some(act(link));
-        }
-        let (mut links, directory) = (self.quic.write(), self.directory.read());
-        let (to, udp) = (directory.servers.get(&server)?, self.udp.get()?);
-        let _entered = self.runtime.enter();
-        Some(act(links.entry(server).or_insert_with(|| quic::Link::spawn(udp, &self.endpoint, to))))
     }
 
     fn with_link<T>(&self, server: ServerId, lane: Lane, act: impl FnOnce(&Dialled) -> T) -> Option<T> {

@@ -57,9 +57,6 @@ const LIGHT_GROUP_ONE_IN: usize = 32;
 /// A peer that takes no byte for this long is dropped.
 const STALL: Duration = Duration::from_secs(10);
 
-/// How long after the last write a filler follows, whose acknowledgement shows TCP a lost tail.
-const CHASE: Duration = Duration::from_millis(5);
-
 /// The bytes that wait in a group of outboxes. Three quarters go to whoever comes first. The rest goes
 /// in small shares, so that connections which never read leave room for the large answers of the others.
 pub(crate) struct Pool {
@@ -92,9 +89,9 @@ pub(crate) struct Outbox {
 }
 
 /// Frames that have left the queue, and are still charged to it.
-pub(crate) struct Run<'a> {
+struct Run<'a> {
     outbox: &'a Outbox,
-    pub frames: Vec<Frame>,
+    frames: Vec<Frame>,
 }
 
 impl Default for Pool {
@@ -247,18 +244,11 @@ impl Outbox {
         &self,
         mut writer: impl AsyncWrite + Unpin,
         meter: &Meter,
-        chases: bool,
     ) -> Result<Infallible, LinkError> {
-        let mut owes_filler = false;
         loop {
             let next = self.frames.lock().front().map(|(due, _)| *due);
             let Some(due) = next else {
-                if !owes_filler {
-                    self.filled.notified().await;
-                } else if timeout(CHASE, self.filled.notified()).await.is_err() {
-                    timeout(STALL, Frame::filler(1).write_to(&mut writer)).await??;
-                    owes_filler = false;
-                }
+                self.filled.notified().await;
                 continue;
             };
             sleep_until(due).await;
@@ -277,16 +267,7 @@ impl Outbox {
             }
             timeout(STALL, writer.flush()).await??;
             meter.count_sent(&run.frames);
-            owes_filler = chases;
         }
-    }
-
-    /// Gives the frames that wait, as soon as there are any.
-    pub async fn next_run(&self) -> Run<'_> {
-        while self.is_empty() {
-            self.filled.notified().await;
-        }
-        self.take(Instant::now(), RUN_FRAMES)
     }
 
     fn take(&self, due_by: Instant, most: usize) -> Run<'_> {
@@ -385,7 +366,7 @@ mod tests {
     async fn a_peer_that_never_reads_is_dropped() {
         let (outbox, (writer, _unread)) = (Outbox::default(), tokio::io::duplex(1024));
         fill(&outbox);
-        assert_eq!(outbox.pump(writer, &Meter::default(), false).await, Err(LinkError::TimedOut));
+        assert_eq!(outbox.pump(writer, &Meter::default()).await, Err(LinkError::TimedOut));
         outbox.discard_older_than(Duration::ZERO);
         assert_eq!(outbox.bytes.load(SeqCst), 0);
     }

@@ -6,7 +6,6 @@
 use std::io::{self, IoSlice};
 use std::pin::{Pin, pin};
 use std::task::{Context, Poll};
-use std::time::{Duration, Instant};
 
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
@@ -18,21 +17,11 @@ pub(crate) struct ReadAhead {
     buffer: Vec<u8>,
     /// How much of the buffer has been handed on.
     taken: usize,
-    pub restarts_bbr: bool,
-    restarted: Instant,
 }
 
 impl ReadAhead {
     pub fn new(socket: TcpStream) -> Self {
-        Self { socket, buffer: Vec::new(), taken: 0, restarts_bbr: false, restarted: Instant::now() }
-    }
-
-    fn restart_bbr_if_due(&mut self) -> io::Result<()> {
-        if self.restarts_bbr && self.restarted.elapsed() > Duration::from_secs(5) {
-            self.restarted = Instant::now();
-            crate::socket::restart_bbr(&self.socket)?;
-        }
-        Ok(())
+        Self { socket, buffer: Vec::new(), taken: 0 }
     }
 
     fn poll_fill(&mut self, context: &mut Context<'_>) -> Poll<io::Result<usize>> {
@@ -70,7 +59,6 @@ impl AsyncWrite for ReadAhead {
         context: &mut Context<'_>,
         bytes: &[u8],
     ) -> Poll<io::Result<usize>> {
-        self.restart_bbr_if_due()?;
         Pin::new(&mut self.socket).poll_write(context, bytes)
     }
 
@@ -79,7 +67,6 @@ impl AsyncWrite for ReadAhead {
         context: &mut Context<'_>,
         slices: &[IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
-        self.restart_bbr_if_due()?;
         Pin::new(&mut self.socket).poll_write_vectored(context, slices)
     }
 
@@ -98,6 +85,8 @@ impl AsyncWrite for ReadAhead {
 
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
+
     use tokio::io::AsyncWriteExt;
     use tokio::net::TcpListener;
     use tokio::time::timeout;

@@ -90,14 +90,6 @@ pub(crate) fn keep_queue_short(stream: &Stream) -> io::Result<()> {
     SockRef::from(&stream.socket).set_send_buffer_size(NEARBY_BUFFER_BYTES)
 }
 
-/// Gives the connection a new BBR, which keeps the window and has 10 s until its first `PROBE_RTT`.
-pub(crate) fn restart_bbr(stream: &TcpStream) -> io::Result<()> {
-    if congestion_control() != Some("bbr") {
-        return Ok(());
-    }
-    ["reno", "bbr"].into_iter().try_for_each(|name| use_congestion_control(&SockRef::from(stream), name))
-}
-
 /// Buffers are sized before the TCP handshake, which fixes the window's scale. An accepted connection inherits
 /// these options from its listener.
 fn open(address: SocketAddr) -> io::Result<TcpSocket> {

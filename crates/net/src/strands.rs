@@ -14,7 +14,6 @@ use parking_lot::Mutex;
 use crate::dial::Strand;
 use crate::hello::Hello;
 use crate::outbox::Pool;
-use crate::trial::TRIAL;
 use crate::{Endpoint, Frame, LinkEvent};
 
 pub(crate) const STRANDS: u8 = 1 + 8;
@@ -32,8 +31,6 @@ pub struct Dialled {
     traffic: Arc<Traffic>,
     /// As for a client, whose small frames may have large replies.
     has_replies: bool,
-    /// Every frame goes on both of two strands.
-    is_doubled: bool,
 }
 
 #[derive(Default)]
@@ -67,14 +64,8 @@ impl Dialled {
             };
             Strand::spawn(from, to, Hello { strand, ..hello }, Arc::clone(&traffic), &pool, Box::new(tell))
         };
-        let is_doubled = TRIAL.twice && hello.lane == Lane::Votes && hello.dialer.server.is_some();
-        let count = if hello.lane == Lane::Bulk { STRANDS } else { 1 + u8::from(is_doubled) };
-        Self {
-            strands: (0..count).map(spawn).collect(),
-            traffic,
-            is_doubled,
-            has_replies: hello.dialer.server.is_none(),
-        }
+        let strands = (0..if hello.lane == Lane::Bulk { STRANDS } else { 1 }).map(spawn).collect();
+        Self { strands, traffic, has_replies: hello.dialer.server.is_none() }
     }
 
     /// Queues a message. False if it is too large, or if the link is too far behind.
@@ -83,9 +74,6 @@ impl Dialled {
     }
 
     pub fn send_frame(&self, frame: Frame) -> bool {
-        if self.is_doubled {
-            return self.strands[0].send(frame.clone()) | self.strands[1].send(frame);
-        }
         self.traffic.count(frame.size());
         let may_be_large = self.has_replies || frame.size() >= LARGE_BYTES;
         may_be_large.then(|| self.further()).flatten().unwrap_or(&self.strands[0]).send(frame)

@@ -67,7 +67,7 @@ pub(crate) fn peer_key(connection: &CommonState) -> Option<PublicKey> {
     parse(connection.peer_certificates()?.first()?)
 }
 
-pub(crate) fn parse(der: &CertificateDer<'_>) -> Option<PublicKey> {
+fn parse(der: &CertificateDer<'_>) -> Option<PublicKey> {
     der.strip_prefix(PUBLIC_PREFIX)?.try_into().ok().map(PublicKey)
 }
 

@@ -6,7 +6,6 @@
 
 mod arriving;
 mod clients;
-mod quic;
 mod reader;
 mod turns;
 
@@ -19,7 +18,7 @@ use std::time::{Duration, Instant};
 
 use keel_machine::admission::Account;
 use keel_machine::{Link, Peer};
-use keel_proof::{Directory, PublicKey, ServerId, SiteId};
+use keel_proof::{Directory, PublicKey, ServerId};
 use keel_wire::{FRAME_BYTES, Lane, Message};
 use parking_lot::{Mutex, RwLock};
 use tokio::net::{TcpListener, TcpStream};
@@ -35,7 +34,6 @@ use crate::dial::{HANDSHAKE, IDLE, unused_for};
 use crate::hello::{GREETING_BYTES, Hello, Welcome};
 use crate::outbox::Outbox;
 use crate::strands::STRANDS;
-use crate::trial::TRIAL;
 use crate::wan::Path;
 use crate::{Buffers, Endpoint, Frame, LinkError, Meter, Refusal, Wan, frame, haul, socket, tls};
 
@@ -70,7 +68,6 @@ pub(crate) type Servers = Mutex<HashMap<(ServerId, Lane, u8), Lease>>;
 
 pub(crate) struct Acceptor<I> {
     tls: TlsAcceptor,
-    site: SiteId,
     meter: Arc<Meter>,
     directory: Arc<RwLock<Arc<Directory>>>,
     wan: Option<Arc<dyn Wan>>,
@@ -99,7 +96,6 @@ impl<I: Inbox> Acceptor<I> {
         let (arriving, client_frame_bytes) = (Arriving::new(buffers.arriving), buffers.client_frame);
         Self {
             tls,
-            site: endpoint.dialer.site,
             meter,
             directory,
             wan,
@@ -155,9 +151,7 @@ impl<I: Inbox> Acceptor<I> {
             Err(refusal) => return Err(refuse(connection, refusal).await),
         };
         let link = Link { number, key };
-        let is_far = self.site != hello.dialer.site;
-        connection.get_mut().0.restarts_bbr = TRIAL.restart && is_far && hello.lane != Lane::Bulk;
-        if hello.strand == 0 || hello.lane != Lane::Bulk {
+        if hello.strand == 0 {
             haul::adopt(connection.get_mut().0)?;
             return self.admit(connection, link, hello).await;
         }
@@ -189,7 +183,7 @@ impl<I: Inbox> Acceptor<I> {
                 }
                 let outbox = welcoming(Outbox::default(), path.as_ref());
                 tokio::select! {
-                    ended = self.converse(connection, Peer::Server(server), hello, &outbox, path.as_ref()) => ended,
+                    ended = self.converse(connection, Peer::Server(server), hello.lane, &outbox, path.as_ref()) => ended,
                     _ = replaced => Err(LinkError::Closed),
                 }
             }
@@ -206,7 +200,7 @@ impl<I: Inbox> Acceptor<I> {
                     self.turns.of(account, is_further)
                 };
                 let ended = tokio::select! {
-                    ended = in_turn(self.converse(connection, from, hello, &outbox, path.as_ref()), turns) => ended,
+                    ended = in_turn(self.converse(connection, from, hello.lane, &outbox, path.as_ref()), turns) => ended,
                     _ = displaced => Err(LinkError::Closed),
                 };
                 self.clients.remove(link);
@@ -249,7 +243,7 @@ impl<I: Inbox> Acceptor<I> {
         &self,
         connection: Connection,
         from: Peer,
-        Hello { lane, dialer, .. }: Hello,
+        lane: Lane,
         outbox: &Outbox,
         path: Option<&Path>,
     ) -> Result<Infallible, LinkError> {
@@ -269,7 +263,7 @@ impl<I: Inbox> Acceptor<I> {
         };
         tokio::select! {
             ended = reader.deliver_all(path) => ended,
-            ended = outbox.pump(writer, &self.meter, TRIAL.chase && dialer.site != self.site && lane != Lane::Bulk) => ended,
+            ended = outbox.pump(writer, &self.meter) => ended,
             () = idle => Err(LinkError::Idle),
         }
     }

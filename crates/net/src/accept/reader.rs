@@ -90,9 +90,6 @@ async fn deliver(
     inbox: &impl Inbox,
 ) -> Result<(), LinkError> {
     let Received { body, reservation: _reservation } = received;
-    if frame::is_filler(&body) {
-        return Ok(());
-    }
     let (message, bytes) = (frame::decode::<Message>(&body)?, body.len());
     drop(body);
     if let Some((outbox, (tag, content_bytes))) = replies.zip(message.chunk_asked_for()) {
