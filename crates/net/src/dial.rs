@@ -15,6 +15,7 @@ use tokio_rustls::{TlsConnector, client::TlsStream};
 
 use crate::hello::{GREETING_BYTES, Hello, Welcome};
 use crate::outbox::{Outbox, Pool};
+use crate::probe_rtt::BbrRestarts;
 use crate::strands::Traffic;
 use crate::{Endpoint, Frame, LinkError, Meter, Refusal, entropy, frame, haul, socket, tls};
 
@@ -72,6 +73,7 @@ struct Task {
     address: String,
     connector: TlsConnector,
     hello: Frame,
+    lane: Lane,
     is_further: bool,
     is_bulk_within_site: bool,
     meter: Arc<Meter>,
@@ -94,6 +96,7 @@ impl Strand {
             address: to.address.clone(),
             connector: from.credentials.connector(to.identity),
             is_bulk_within_site: hello.lane == Lane::Bulk && hello.dialer.site == to.site,
+            lane: hello.lane,
             is_further: hello.strand > 0,
             hello: Frame::of(&hello).expect("a greeting is small"),
             meter: Arc::clone(from.meter()),
@@ -165,7 +168,8 @@ impl Task {
 
     async fn connect(self: &Arc<Self>) -> Result<Infallible, LinkError> {
         let began = Instant::now();
-        let stream = timeout(CONNECT, socket::connect(&self.address)).await??;
+        let mut stream = timeout(CONNECT, socket::connect(&self.address)).await??;
+        stream.bbr_restarts = BbrRestarts::for_lane(self.lane);
         if self.is_bulk_within_site && self.traffic.quickest_dial(began.elapsed()) < NEARBY {
             socket::keep_queue_short(&stream)?;
         }

@@ -20,6 +20,7 @@ mod network;
 mod outbox;
 mod per_key;
 pub mod probe;
+mod probe_rtt;
 mod read_ahead;
 mod socket;
 mod strands;

@@ -10,10 +10,14 @@ use std::task::{Context, Poll};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 
+use crate::probe_rtt::BbrRestarts;
+
 const AHEAD_BYTES: usize = 32 * 1024;
 
 pub(crate) struct ReadAhead {
     pub socket: TcpStream,
+    /// Set once the connection's lane is known.
+    pub bbr_restarts: Option<BbrRestarts>,
     buffer: Vec<u8>,
     /// How much of the buffer has been handed on.
     taken: usize,
@@ -21,7 +25,14 @@ pub(crate) struct ReadAhead {
 
 impl ReadAhead {
     pub fn new(socket: TcpStream) -> Self {
-        Self { socket, buffer: Vec::new(), taken: 0 }
+        Self { socket, bbr_restarts: None, buffer: Vec::new(), taken: 0 }
+    }
+
+    fn socket_for_writing(&mut self) -> io::Result<Pin<&mut TcpStream>> {
+        if let Some(restarts) = &mut self.bbr_restarts {
+            restarts.before_write(&self.socket)?;
+        }
+        Ok(Pin::new(&mut self.socket))
     }
 
     fn poll_fill(&mut self, context: &mut Context<'_>) -> Poll<io::Result<usize>> {
@@ -59,7 +70,7 @@ impl AsyncWrite for ReadAhead {
         context: &mut Context<'_>,
         bytes: &[u8],
     ) -> Poll<io::Result<usize>> {
-        Pin::new(&mut self.socket).poll_write(context, bytes)
+        self.socket_for_writing()?.poll_write(context, bytes)
     }
 
     fn poll_write_vectored(
@@ -67,7 +78,7 @@ impl AsyncWrite for ReadAhead {
         context: &mut Context<'_>,
         slices: &[IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
-        Pin::new(&mut self.socket).poll_write_vectored(context, slices)
+        self.socket_for_writing()?.poll_write_vectored(context, slices)
     }
 
     fn is_write_vectored(&self) -> bool {

@@ -33,6 +33,7 @@ use self::turns::{Turns, in_turn};
 use crate::dial::{HANDSHAKE, IDLE, unused_for};
 use crate::hello::{GREETING_BYTES, Hello, Welcome};
 use crate::outbox::Outbox;
+use crate::probe_rtt::BbrRestarts;
 use crate::strands::STRANDS;
 use crate::wan::Path;
 use crate::{Buffers, Endpoint, Frame, LinkError, Meter, Refusal, Wan, frame, haul, socket, tls};
@@ -150,6 +151,7 @@ impl<I: Inbox> Acceptor<I> {
             Ok(hello) => hello,
             Err(refusal) => return Err(refuse(connection, refusal).await),
         };
+        connection.get_mut().0.bbr_restarts = BbrRestarts::for_lane(hello.lane);
         let link = Link { number, key };
         if hello.strand == 0 {
             haul::adopt(connection.get_mut().0)?;
