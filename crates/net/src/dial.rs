@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::time::{Duration, Instant};
 
-use keel_proof::Server;
+use keel_proof::{Role, Server};
 use keel_wire::{FRAME_BYTES, Lane, Message};
 use tokio::io::AsyncRead;
 use tokio::sync::Notify;
@@ -17,7 +17,7 @@ use crate::hello::{GREETING_BYTES, Hello, Welcome};
 use crate::outbox::{Outbox, Pool};
 use crate::probe_rtt::BbrRestarts;
 use crate::strands::Traffic;
-use crate::{Endpoint, Frame, LinkError, Meter, Refusal, entropy, frame, haul, socket, tls};
+use crate::{Endpoint, Frame, LinkError, Meter, Refusal, entropy, frame, haul, padding, socket, tls};
 
 /// Covers the kernel's first repeat of a lost SYN. Its later ones are slower than dialling afresh.
 const CONNECT: Duration = Duration::from_millis(1800);
@@ -76,6 +76,8 @@ struct Task {
     lane: Lane,
     is_further: bool,
     is_bulk_within_site: bool,
+    /// It may have to carry proposals to another site at any moment.
+    is_padded: bool,
     meter: Arc<Meter>,
     traffic: Arc<Traffic>,
     on_event: OnEvent,
@@ -96,6 +98,10 @@ impl Strand {
             address: to.address.clone(),
             connector: from.credentials.connector(to.identity),
             is_bulk_within_site: hello.lane == Lane::Bulk && hello.dialer.site == to.site,
+            is_padded: hello.lane == Lane::Batches
+                && hello.dialer.site != to.site
+                && from.is_primary
+                && to.role == Role::Primary,
             lane: hello.lane,
             is_further: hello.strand > 0,
             hello: Frame::of(&hello).expect("a greeting is small"),
@@ -192,6 +198,7 @@ impl Task {
         tokio::select! {
             ended = self.receive(reader) => ended,
             ended = self.shared.outbox.pump(writer, &self.meter) => ended,
+            never = padding::send(&self.shared.outbox), if self.is_padded => match never {},
             () = unused_for(IDLE, &self.shared.used) => Err(LinkError::Idle),
         }
     }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-use keel_proof::{ClusterId, Hash, PublicKey, SecretKey, Server, SiteId};
+use keel_proof::{ClusterId, Hash, PublicKey, Role, SecretKey, Server, SiteId};
 use keel_wire::{Lane, VERSION};
 
 use crate::frame::HEADER_BYTES;
@@ -15,6 +15,7 @@ use crate::{Dialer, Dialled, Frame, LinkEvent};
 pub struct Endpoint {
     cluster: ClusterId,
     dialer: Dialer,
+    pub(crate) is_primary: bool,
     key: PublicKey,
     pub(crate) credentials: Arc<Credentials>,
     meter: Arc<Meter>,
@@ -41,12 +42,21 @@ impl Endpoint {
     }
 
     pub fn server(cluster: ClusterId, identity: &SecretKey, me: &Server) -> Self {
-        Self::new(cluster, identity, Dialer { site: me.site, server: Some(me.id) })
+        let dialer = Dialer { site: me.site, server: Some(me.id) };
+        Self { is_primary: me.role == Role::Primary, ..Self::new(cluster, identity, dialer) }
     }
 
     fn new(cluster: ClusterId, key: &SecretKey, dialer: Dialer) -> Self {
         let credentials = Arc::new(Credentials::new(key));
-        Self { cluster, dialer, key: key.public(), credentials, meter: Arc::default(), unsent_bytes: None }
+        Self {
+            cluster,
+            dialer,
+            is_primary: false,
+            key: key.public(),
+            credentials,
+            meter: Arc::default(),
+            unsent_bytes: None,
+        }
     }
 
     /// A link that is dialled when it is first used. Must be called within a tokio runtime.

@@ -18,6 +18,7 @@ mod haul;
 mod hello;
 mod network;
 mod outbox;
+mod padding;
 mod per_key;
 pub mod probe;
 mod probe_rtt;

@@ -222,6 +222,34 @@ async fn an_oversized_or_malformed_frame_ends_only_its_own_connection() {
 }
 
 #[tokio::test]
+async fn primaries_open_the_window_for_batches_with_padding_that_is_never_delivered() {
+    let (cluster, listener) = Cluster::new();
+    let (network, mut received) = cluster.serve(listener, None);
+    let sender = cluster.network(2, None);
+    sender.warm(ServerId(0), Lane::Batches);
+    let padded = async {
+        while network.meter().received() < 1 << 20 {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+    };
+    tokio::time::timeout(Duration::from_secs(30), padded).await.unwrap();
+    sender.send(Peer::Server(ServerId(0)), &message(1, 0));
+    assert_eq!(received.recv().await, Some((Peer::Server(ServerId(2)), message(1, 0))));
+    assert_eq!(network.meter().connections(), 1);
+}
+
+#[tokio::test]
+async fn padding_beyond_the_allowance_ends_the_connection() {
+    let (cluster, listener) = Cluster::new();
+    let _server = cluster.serve(listener, None);
+    let endpoint = Endpoint::server(cluster.directory.cluster, &cluster.keys[2], cluster.server(2));
+    for (mut caller, frames) in [(cluster.client(), 1), (Caller::new(&endpoint, cluster.server(0)), 100)] {
+        assert!((0..frames).all(|_| caller.link.send_frame(crate::padding::frame(10))));
+        assert_eq!(caller.next().await, Err(LinkError::Closed));
+    }
+}
+
+#[tokio::test]
 async fn a_server_that_is_removed_loses_the_connections_that_it_dialled() {
     let (cluster, listener) = Cluster::new();
     let (network, mut received) = cluster.serve(listener, None);

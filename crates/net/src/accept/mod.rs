@@ -36,7 +36,7 @@ use crate::outbox::Outbox;
 use crate::probe_rtt::BbrRestarts;
 use crate::strands::STRANDS;
 use crate::wan::Path;
-use crate::{Buffers, Endpoint, Frame, LinkError, Meter, Refusal, Wan, frame, haul, socket, tls};
+use crate::{Buffers, Endpoint, Frame, LinkError, Meter, Refusal, Wan, frame, haul, padding, socket, tls};
 
 const HANDSHAKES: usize = 1024;
 
@@ -254,8 +254,19 @@ impl<I: Inbox> Acceptor<I> {
         let most_frame_bytes =
             if matches!(from, Peer::Client(_)) { self.client_frame_bytes } else { FRAME_BYTES };
         let (inbox, arriving, meter) = (&*self.inbox, &self.arriving, &*self.meter);
-        let reader =
-            Reader { stream, from, lane, most_frame_bytes, inbox, outbox, arriving, meter, used: &used };
+        let padding = padding::Allowance::new(from, lane);
+        let reader = Reader {
+            stream,
+            from,
+            lane,
+            most_frame_bytes,
+            padding,
+            inbox,
+            outbox,
+            arriving,
+            meter,
+            used: &used,
+        };
         // A server decides for itself when to close: it may be keeping a silent link warm.
         let idle = async {
             match from {

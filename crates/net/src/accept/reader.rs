@@ -12,7 +12,7 @@ use tokio::time::timeout;
 use super::arriving::{Arriving, FREE_BYTES, Reservation};
 use crate::outbox::Outbox;
 use crate::wan::Path;
-use crate::{Inbox, LinkError, Meter, frame};
+use crate::{Inbox, LinkError, Meter, frame, padding};
 
 /// How long a client's large frame may take to arrive.
 const LARGE_FRAME: Duration = Duration::from_secs(60);
@@ -22,6 +22,7 @@ pub(super) struct Reader<'a, S, I> {
     pub from: Peer,
     pub lane: Lane,
     pub most_frame_bytes: usize,
+    pub padding: padding::Allowance,
     pub inbox: &'a I,
     /// A peer that does not read our replies is not read either.
     pub outbox: &'a Outbox,
@@ -69,6 +70,15 @@ impl<S: AsyncRead + Unpin, I: Inbox> Reader<'_, S, I> {
     }
 
     async fn next(&mut self) -> Result<Received, LinkError> {
+        loop {
+            let received = self.next_frame().await?;
+            if !self.padding.covers(&received.body) {
+                return Ok(received);
+            }
+        }
+    }
+
+    async fn next_frame(&mut self) -> Result<Received, LinkError> {
         let Self { from, inbox, .. } = *self;
         self.outbox.room().await;
         let length = frame::read_length(&mut self.stream, self.most_frame_bytes).await?;

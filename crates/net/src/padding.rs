@@ -1,0 +1,60 @@
+//! Padding takes a new connection between primaries through TCP's slow start, before any proposal needs it.
+//!
+//! A window starts at ten packets and doubles once a round trip. Over an ocean, a new leader or a sudden load would
+//! wait more than a second for that. BBR keeps its window while a connection is idle, so one opening is enough.
+
+use std::convert::Infallible;
+use std::time::{Duration, Instant};
+
+use keel_machine::Peer;
+use keel_wire::Lane;
+use tokio::time::sleep;
+
+use crate::outbox::Outbox;
+use crate::{Frame, entropy};
+
+/// The first byte of a frame of padding. No message begins with it.
+const MARK: u8 = 0xff;
+
+/// Each frame fits the window that the frames before it have opened. The last leaves a window of about 1.5 MiB.
+const FRAMES_KIB: [usize; 7] = [12, 24, 48, 96, 192, 384, 768];
+
+/// Longer than a round trip. It also bounds what a peer can make us send by closing its connections.
+const BETWEEN_FRAMES: Duration = Duration::from_millis(300);
+
+/// A primary's connections open together. A random wait of up to this long keeps their largest frames apart.
+const STAGGER: Duration = Duration::from_secs(2);
+
+/// Queues a new connection's padding, and then waits for ever.
+pub(crate) async fn send(outbox: &Outbox) -> Infallible {
+    sleep(STAGGER.mul_f64(f64::from(entropy().0[0]) / 256.0)).await;
+    for kib in FRAMES_KIB {
+        outbox.push(frame(kib << 10), Instant::now());
+        sleep(BETWEEN_FRAMES).await;
+    }
+    std::future::pending().await
+}
+
+pub(crate) fn frame(bytes: usize) -> Frame {
+    Frame::raw([&(bytes as u32).to_le_bytes()[..], &vec![MARK; bytes]].concat())
+}
+
+/// The padding that an accepted connection may still send. Admission never sees padding, so this bounds it.
+pub(crate) struct Allowance {
+    frames: usize,
+}
+
+impl Allowance {
+    pub fn new(from: Peer, lane: Lane) -> Self {
+        let may_pad = matches!(from, Peer::Server(_)) && lane == Lane::Batches;
+        // Twice over, since a connection also sends what the one before it left in the outbox.
+        Self { frames: if may_pad { 2 * FRAMES_KIB.len() } else { 0 } }
+    }
+
+    /// Whether to discard this frame. Padding beyond the allowance fails to decode, like any garbage.
+    pub fn covers(&mut self, body: &[u8]) -> bool {
+        let is_covered = self.frames > 0 && body.first() == Some(&MARK);
+        self.frames -= usize::from(is_covered);
+        is_covered
+    }
+}
