@@ -40,6 +40,7 @@ the day it was written, and [docs/benchmarks.md](../docs/benchmarks.md) has the 
 
 **Speed and size**
 - [Links, lanes and threads](links-lanes-and-threads.md): a vote never waits behind anything
+- [TCP or QUIC](tcp-or-quic.md): we built both, and the tail came from BBR's pauses and from slow start
 - [Who may send a message, and who pays for it](who-pays-for-a-message.md): admission, accounts and floods
 - The cost in CPU of [the servers](the-servers-cpu.md), of [the load](what-the-load-costs.md), and of [both at peak](work-that-fills-the-machine.md)
 - [Sharing one machine's cores](sharing-one-machines-cores.md): it was not the disk
