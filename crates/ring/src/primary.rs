@@ -22,7 +22,7 @@ use crate::step::{Shared, Step};
 /// How often the timers are looked at.
 const TICK: Duration = Duration::from_millis(50);
 
-/// A tick or a sync this late starts the leaders' clocks afresh. Less only adds to the drag.
+/// A tick or a sync this late starts the leaders' clocks afresh. Less only adds to the measured delay.
 const OWN_STALL: Duration = Duration::from_millis(200);
 
 /// After stepping down, for the requests that came to us to be forwarded and answered.
@@ -36,8 +36,8 @@ pub struct Primary {
     checkpoints: Checkpoints,
     next_tick: Instant,
     next_pulse: Instant,
-    /// Since when some blocks have been waiting for us to execute them.
-    behind_since: Option<Instant>,
+    /// How many of our rings had a backlog at the last poll.
+    busy_rings: usize,
     /// A key was made at this start, and is not yet in the log.
     key_is_new: bool,
     /// Once the server is to stop: when it may, unless it is found to be needed before then.
@@ -72,7 +72,7 @@ impl Primary {
             checkpoints,
             next_tick: now.instant,
             next_pulse: now.instant,
-            behind_since: None,
+            busy_rings: 0,
             key_is_new,
             stop_at: None,
             started: false,
@@ -84,10 +84,18 @@ impl Primary {
     fn on_message(&mut self, now: Now, from: Peer, message: ToRing, out: &mut Vec<Action>) {
         let step = &mut self.shared.step(now, out);
         match (from, message) {
-            (Peer::Client(link), ToRing::Submit { asker, update }) => match self.seats.get_mut(asker.ring) {
-                Some(seat) => seat.on_submit(step, link, asker, update),
-                None => step.reply(link, asker.tag, NOT_HERE),
-            },
+            (Peer::Client(link), ToRing::Submit { asker, update, intent }) => {
+                match self.seats.get_mut(asker.ring) {
+                    Some(seat) => seat.on_submit(step, link, asker, update, intent),
+                    None => step.reply(link, asker.tag, NOT_HERE),
+                }
+            }
+            (Peer::Client(link), ToRing::Offer { asker, request, author }) => {
+                match self.seats.get_mut(asker.ring) {
+                    Some(seat) => seat.on_offer(step, link, asker, request, author),
+                    None => step.reply(link, asker.tag, NOT_HERE),
+                }
+            }
             (Peer::Client(link), ToRing::Await { asker, request, early }) => {
                 match self.seats.get_mut(asker.ring) {
                     Some(seat) => seat.on_await(step, link, asker, request, early),
@@ -174,10 +182,10 @@ impl Primary {
     }
 
     fn tick(&mut self, now: Now, out: &mut Vec<Action>) {
-        let Shared { context, sealer, drag, .. } = &mut self.shared;
+        let Shared { context, sealer, delay, .. } = &mut self.shared;
         let sync_due = sealer.unsynced_since().map(|since| since + context.sync_time * 2);
         let lag = now.instant.since(sync_due.map_or(self.next_tick, |due| due.min(self.next_tick)));
-        drag.lag(now.instant, lag.max(now.instant.since(self.behind_since.unwrap_or(now.instant))));
+        delay.lag(now.instant, lag);
         let step = &mut self.shared.step(now, out);
         self.next_tick = now.instant + TICK;
         for seat in self.seats.iter_mut() {
@@ -199,9 +207,15 @@ impl Primary {
         } else if self.stop_at.take_if(|at| *at <= now.instant).is_some() {
             step.out.push(Action::Notice(Notice::SteppedDown));
         }
-        if self.next_pulse <= now.instant {
+    }
+
+    /// A new backlog is announced at once, before the witnesses of the waiting requests forward them all.
+    fn send_pulses(&mut self, now: Now, out: &mut Vec<Action>) {
+        let busy_rings = self.seats.iter().filter(|seat| seat.is_busy(now.instant)).count();
+        if std::mem::replace(&mut self.busy_rings, busy_rings) < busy_rings || self.next_pulse <= now.instant
+        {
             self.next_pulse = now.instant + pulse::SPACING;
-            pulse::send(step, &self.seats);
+            pulse::send(&mut self.shared.step(now, out), &self.seats);
         }
     }
 
@@ -266,15 +280,14 @@ impl Machine for Primary {
         for seat in self.seats.iter_mut() {
             seat.poll(step);
         }
-        let behind = self.seats.iter().any(Seat::has_blocks_to_execute);
-        self.behind_since = behind.then(|| self.behind_since.unwrap_or(now.instant));
+        self.send_pulses(now, out);
         self.start_offshoots(now, out);
         self.shared.sealer.poll(now.instant, self.shared.pace.sync_spacing(), out);
     }
 
     fn deadline(&self) -> Option<Instant> {
         let seats = self.seats.iter().filter_map(Seat::deadline);
-        seats.chain(self.shared.sealer.deadline()).chain([self.next_tick]).min()
+        seats.chain(self.shared.sealer.deadline()).chain([self.next_tick, self.next_pulse]).min()
     }
 }
 

@@ -20,7 +20,7 @@ pub(crate) fn send(step: &mut Step, seats: &Seats) {
         seat.audience(step.instant()).for_each(|server| pulses.entry(server).or_default().push(progress));
     }
     for (server, rings) in pulses {
-        let pulse = ToRing::Pulse(rings, step.drag.echo_for(step.instant(), server));
+        let pulse = ToRing::Pulse(rings, step.delay.echo_for(step.instant(), server));
         step.out.push(Action::Send(Peer::Server(server), Message::Ring(pulse)));
     }
 }

@@ -11,7 +11,7 @@ use keel_wire::{Message, Tag};
 
 use crate::keyring::Keyring;
 use crate::pace::Pace;
-use crate::pacemaker::Drag;
+use crate::pacemaker::{MeasuredDelay, Throughput};
 use crate::record::{Record, SeatRecord};
 use crate::sealer::Sealer;
 
@@ -22,7 +22,8 @@ pub(crate) struct Step<'a> {
     pub now: Now,
     pub context: &'a Context,
     pub sealer: &'a mut Sealer,
-    pub drag: &'a Drag,
+    pub delay: &'a MeasuredDelay,
+    pub throughput: &'a mut Throughput,
     pub liars: &'a mut BanList,
     pub pace: &'a mut Pace,
     pub out: &'a mut Vec<Action>,
@@ -32,14 +33,22 @@ pub(crate) struct Step<'a> {
 pub(crate) struct Shared {
     pub context: Context,
     pub sealer: Sealer,
-    pub drag: Drag,
+    pub delay: MeasuredDelay,
+    throughput: Throughput,
     liars: BanList,
     pub pace: Pace,
 }
 
 impl Shared {
     pub fn new(context: Context, sealer: Sealer) -> Self {
-        Self { context, sealer, drag: Drag::default(), liars: BanList::default(), pace: Pace::default() }
+        Self {
+            context,
+            sealer,
+            delay: MeasuredDelay::default(),
+            throughput: Throughput::default(),
+            liars: BanList::default(),
+            pace: Pace::default(),
+        }
     }
 
     pub fn step<'a>(&'a mut self, now: Now, out: &'a mut Vec<Action>) -> Step<'a> {
@@ -47,7 +56,8 @@ impl Shared {
             now,
             context: &self.context,
             sealer: &mut self.sealer,
-            drag: &self.drag,
+            delay: &self.delay,
+            throughput: &mut self.throughput,
             liars: &mut self.liars,
             pace: &mut self.pace,
             out,
@@ -56,13 +66,13 @@ impl Shared {
 
     pub fn time_echo(&mut self, now: Instant, from: ServerId, echo: Echo) {
         if let Some(delay) = delay_to(&self.context, from) {
-            self.drag.hear(now, from, echo, delay * 2);
+            self.delay.hear(now, from, echo, delay * 2);
         }
     }
 
     /// Notes how late a vote is that was pledged then, and should be sealed by now.
     pub fn time_seal(&mut self, now: Instant, pledged: Instant) {
-        self.drag.lag(now, now.since(pledged + (self.context.sign_time + self.context.sync_time) * 2));
+        self.delay.lag(now, now.since(pledged + (self.context.sign_time + self.context.sync_time) * 2));
     }
 }
 

@@ -58,4 +58,7 @@ pub enum Declined {
     /// With the epoch that it judged in.
     #[error("says that the request is invalid: {1}")]
     Invalid(Epoch, String),
+    /// To an offer: the sender has room for the update.
+    #[error("has not been sent the update")]
+    Lacking,
 }

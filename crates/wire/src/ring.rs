@@ -6,16 +6,15 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use keel_proof::{
     Ballot, Blob, Block, Certificate, Entry, Epoch, Hash, Height, Phase, Quorum, RequestKey, RingId,
 };
-use keel_proof::{Evidence, Seal, ServerId, Succession, View};
+use keel_proof::{Evidence, PublicKey, Seal, ServerId, SiteId, Succession, View};
 
 use crate::admin::Instruction;
 use crate::{Lane, Tag};
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum ToRing {
-    /// From a client: order this update, and answer as for `Await`. A member that does not lead
-    /// forwards it, and times the leader on it.
-    Submit { asker: Asker, update: Update },
+    /// From a client: an update, with its content.
+    Submit { asker: Asker, update: Update, intent: Intent },
     /// From a client: answer once this request has a certified outcome. With `early`, also send the
     /// commit vote as it is cast, so that a client with no member nearby can assemble the certificate.
     Await { asker: Asker, request: RequestKey, early: bool },
@@ -29,6 +28,17 @@ pub enum ToRing {
     Survey(Tag),
     /// From an operator: carry out this mandate, and report on that seat.
     Obey(Tag, Box<Instruction>),
+    /// From a client: answer as for `Await`, and if you lack this author's request, say whether you have room for it.
+    /// A retry takes this form, so that content is never sent again unasked.
+    Offer { asker: Asker, request: RequestKey, author: PublicKey },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Intent {
+    /// Have the update ordered, and answer as for `Await`. A member that does not lead forwards the update at once.
+    Order,
+    /// The leader was sent the update too, from this site. Forward it only if the leader does not propose it in time.
+    Witness(SiteId),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -84,6 +94,10 @@ pub enum ToMember {
     /// The votes that the sender has for one position, which are not all for one head.
     Hearsay(Vec<(ServerId, Vote)>),
     Evidence(Box<Evidence>),
+    /// To the leader: the sender holds these requests, and has not seen them proposed.
+    Holding(Vec<RequestKey>),
+    /// From the leader: forward these requests, which it lacks and has room for.
+    Wanted(Vec<RequestKey>),
 }
 
 /// A block, with one blob for each entry: its inline content, or empty if it has none or was not saved.
@@ -138,8 +152,10 @@ pub struct Progress {
     pub certified: Height,
     /// Whether it is caught up and voting, and so fit to lead.
     pub fit: bool,
-    /// It leads, and has more requests than it can take.
+    /// It leads, and has more requests than it can propose.
     pub busy: bool,
+    /// The delay that it measures, and so allows the leader on each save.
+    pub delay_ms: u16,
     /// It has synced the content of every version that was saved before this epoch.
     pub stocked: Option<Epoch>,
 }
@@ -173,6 +189,8 @@ impl ToMember {
             | Self::Inquire { .. }
             | Self::Standing(_)
             | Self::Hearsay(_)
+            | Self::Holding(_)
+            | Self::Wanted(_)
             | Self::Evidence(_) => 0,
         }
     }
@@ -189,7 +207,11 @@ impl ToRing {
 
     pub fn lane(&self) -> Lane {
         match self {
-            Self::Submit { .. } | Self::Await { .. } | Self::Survey(_) | Self::Obey(..) => Lane::Batches,
+            Self::Submit { .. }
+            | Self::Offer { .. }
+            | Self::Await { .. }
+            | Self::Survey(_)
+            | Self::Obey(..) => Lane::Batches,
             Self::Member { message: ToMember::Propose { .. } | ToMember::Forward { .. }, .. } => {
                 Lane::Batches
             }

@@ -46,7 +46,7 @@ fn between_members(message: &Message) -> Option<(RingId, &ToMember)> {
 /// The update that a client submits, or that a member forwards.
 fn update_in(message: &Message) -> Option<(RingId, &Update)> {
     match message {
-        Message::Ring(ToRing::Submit { asker, update }) => Some((asker.ring, update)),
+        Message::Ring(ToRing::Submit { asker, update, .. }) => Some((asker.ring, update)),
         Message::Ring(ToRing::Member { ring, message: ToMember::Forward { update, .. }, .. }) => {
             Some((*ring, update))
         }

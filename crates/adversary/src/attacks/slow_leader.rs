@@ -4,8 +4,8 @@
 //! - Unless the delay is fixed, it lengthens it until members complain, and then stays just below that.
 //!   A member that forwards a request twice is losing patience, so from then on it goes gently, unless it is rash.
 //! - While searching it also sits on every request that no other member has shown it, since no clock runs
-//!   on those, and takes one up the moment that a member forwards it.
-//! - Its accomplices never complain.
+//!   on those, and takes one up the moment that a member forwards or names it.
+//! - Its accomplices never complain, and do nothing for a request that they are the witness of.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -13,7 +13,7 @@ use std::time::Duration;
 use keel_machine::{Instant, Peer};
 use keel_proof::{RequestId, RingId};
 use keel_wire::Message;
-use keel_wire::ring::{ToMember, ToRing};
+use keel_wire::ring::{Intent, ToMember, ToRing};
 
 use super::held::Held;
 use super::{between_members, shield_accomplice, update_in};
@@ -52,6 +52,11 @@ struct Throttle {
 
 impl Tactic for SlowLeader {
     fn incoming(&mut self, scene: &mut Scene, from: Peer, message: Message) -> Option<Message> {
+        if let Message::Ring(ToRing::Submit { asker, intent: Intent::Witness(_), .. }) = &message
+            && scene.led_by_accomplice(asker.ring)
+        {
+            return scene.swallow();
+        }
         if self.fixed.is_some() {
             return Some(message);
         }
@@ -60,6 +65,14 @@ impl Tactic for SlowLeader {
             && scene.insider.leads(ring)
         {
             throttle.retreat(scene);
+        }
+        if let Some((ring, ToMember::Holding(requests))) = between_members(&message)
+            && scene.insider.leads(ring)
+        {
+            for request in requests {
+                let sat_on = self.requests.get_mut(&request.id).and_then(|seen| seen.sat_on.take());
+                scene.own.for_machine.extend(sat_on);
+            }
         }
         match update_in(&message) {
             Some((ring, update)) if scene.insider.leads(ring) => {

@@ -64,7 +64,7 @@ pub(super) struct FalseBusy;
 impl Tactic for FalseBusy {
     fn incoming(&mut self, scene: &mut Scene, from: Peer, message: Message) -> Option<Message> {
         let tag = match &message {
-            Message::Ring(ToRing::Submit { asker, .. }) => asker.tag,
+            Message::Ring(ToRing::Submit { asker, .. } | ToRing::Offer { asker, .. }) => asker.tag,
             Message::Tree(ToTree::Read(read)) => read.tag,
             Message::Ring(ToRing::Member { message: ToMember::Forward { .. }, .. }) => {
                 return scene.swallow();

@@ -23,6 +23,9 @@ pub(crate) trait Errand: Send {
     /// The link to this server broke, and what was sent on it may be lost.
     fn lost(&mut self, turn: &mut Turn, server: ServerId) -> Step;
 
+    /// The ring of this errand has a new leader.
+    fn on_new_leader(&mut self, _: &mut Turn) {}
+
     fn wake(&self) -> Instant;
 
     /// The deadline has passed.

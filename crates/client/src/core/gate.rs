@@ -1,8 +1,7 @@
 //! How many updates a client has open with one ring. The rest wait here, and users take turns.
 //!
-//! Without it, each update that an overloaded ring turns away comes back, with its content, to every
-//! member, and the ring ends up doing nothing but saying "busy". The gate narrows only when f+1 members
-//! say so, or a lying leader could throttle its clients where no member is timing it.
+//! The backlog of a bulk copy then stands here, where it costs nothing. The gate narrows only when the leader and f
+//! other members say "busy", or a lying leader could throttle its clients where no member can see it.
 
 use std::time::Duration;
 
@@ -21,9 +20,6 @@ const LEAST_WIDTH: usize = 16;
 /// Longer than any save's round trips, so that one crowd narrows the gate once.
 const NARROWING_SPACING: Duration = Duration::from_millis(400);
 
-/// How long a ring counts as crowded. Its leader is hardly watched meanwhile, so it is brief.
-const CROWDED: Duration = Duration::from_secs(1);
-
 /// For so long after a narrowing, it takes this many answers to widen by one.
 const BACKED_UP: Duration = Duration::from_secs(5);
 const CAUTIOUS_ANSWERS: usize = 8;
@@ -33,14 +29,13 @@ pub(crate) struct Gate {
     width: usize,
     answers: usize,
     narrowed: Option<Instant>,
-    crowded: Option<Instant>,
     waiting: Turns<PublicKey, Tag>,
 }
 
 impl Default for Gate {
     fn default() -> Self {
         let waiting = Turns::default();
-        Self { open: 0, width: FIRST_WIDTH, answers: 0, narrowed: None, crowded: None, waiting }
+        Self { open: 0, width: FIRST_WIDTH, answers: 0, narrowed: None, waiting }
     }
 }
 
@@ -66,26 +61,21 @@ impl Gate {
         self.width += usize::from(earned && self.open > self.width / 2);
     }
 
-    /// f+1 members have turned an update away.
-    pub fn turned_away(&mut self, now: Instant) {
-        self.crowded = Some(now);
-    }
-
-    /// The leader has. Its word counts only while the others bear it out.
-    pub fn turned_away_by_leader(&mut self, now: Instant) {
-        if self.is_crowded(now) && self.narrowed.is_none_or(|at| now.since(at) > NARROWING_SPACING) {
+    /// The ring is overloaded.
+    pub fn narrow(&mut self, now: Instant) {
+        if self.narrowed.is_none_or(|at| now.since(at) > NARROWING_SPACING) {
             self.narrowed = Some(now);
             self.width = (self.open.min(self.width) * 3 / 4).max(LEAST_WIDTH);
         }
     }
 
-    /// Whether the leader too has lately said that it has more than it can take.
-    pub fn is_backed_up(&self, now: Instant) -> bool {
-        self.narrowed.is_some_and(|at| now.since(at) < BACKED_UP)
+    pub fn widen(&mut self) {
+        self.width = self.width.max(FIRST_WIDTH);
+        self.narrowed = None;
     }
 
-    pub fn is_crowded(&self, now: Instant) -> bool {
-        self.crowded.is_some_and(|at| now.since(at) < CROWDED)
+    fn is_backed_up(&self, now: Instant) -> bool {
+        self.narrowed.is_some_and(|at| now.since(at) < BACKED_UP)
     }
 }
 

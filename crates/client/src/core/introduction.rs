@@ -34,9 +34,9 @@ impl Introductions {
     pub fn before(&mut self, now: Instant, call: &Call, output: &Output) -> Option<Output> {
         let Output::Send(server, message) = output else { return None };
         let (ring, epoch) = match message {
-            Message::Ring(ToRing::Submit { asker, .. } | ToRing::Await { asker, .. }) => {
-                (asker.ring, asker.epoch)
-            }
+            Message::Ring(
+                ToRing::Submit { asker, .. } | ToRing::Offer { asker, .. } | ToRing::Await { asker, .. },
+            ) => (asker.ring, asker.epoch),
             Message::Depot(ToDepot::Upload(uploader, _)) => (uploader.ring, uploader.epoch),
             _ => return None,
         };

@@ -12,10 +12,9 @@ use keel_proof::{Cut, KeyRange, ProjectId, ServerId, SiteId, Succession, Verifie
 
 use super::content::Detours;
 use super::gate::Gate;
+use super::lateness::Slack;
 use super::overtaken::Overtaken;
-use super::probation::Probation;
 use super::route::Route;
-use super::suspicion::Suspicion;
 use super::{Floor, Session};
 use crate::{Error, Trouble};
 
@@ -36,13 +35,16 @@ pub struct Knowledge {
     /// By ring, and by whether the reads are fresh: a server may be good for one kind and not the other.
     routes: BTreeMap<(RingId, bool), Route>,
     pub(super) servers: Servers,
-    pub(crate) suspicion: Suspicion,
+    /// How much longer than the network a save may take before it is late.
+    pub(crate) save_slack: Slack,
     pub(super) overtaken: Overtaken,
     /// The members that lately held an upload up. They get chunks, and are given none to pass on.
     pub(crate) poor_relays: BanList,
     pub(crate) detours: BTreeMap<RingId, Detours>,
     /// The rings whose gates may have someone to admit.
     pub(super) stirred: Vec<RingId>,
+    /// The rings that have changed their view since the core last looked.
+    pub(super) new_leaders: Vec<RingId>,
 }
 
 pub(crate) struct Ring {
@@ -56,7 +58,10 @@ pub(crate) struct Ring {
     /// What the network alone makes a save wait under this view's leader.
     pub save_time: Duration,
     pub gate: Gate,
-    pub probation: Probation,
+    /// The members that have lately said "busy". They are offered an update before they are sent its content.
+    pub busy: BanList,
+    /// Until then each update has f witnesses, because an update was late.
+    pub wary_until: Instant,
     /// The certificate verified last, and against whom. The next answer often carries the same.
     checked: Option<(Arc<Committee>, Verified<Certificate>)>,
 }
@@ -83,11 +88,12 @@ impl Knowledge {
             in_use: BTreeSet::from([RingId::CATALOG]),
             routes: BTreeMap::new(),
             servers: Servers::default(),
-            suspicion: Suspicion::new(),
+            save_slack: Slack::for_saves(),
             overtaken: Overtaken::default(),
             poor_relays: BanList::default(),
             detours: BTreeMap::new(),
             stirred: Vec::new(),
+            new_leaders: Vec::new(),
         };
         knowledge.amend(directory);
         knowledge
@@ -250,7 +256,10 @@ impl Knowledge {
             }
         };
         match ring.lineage.since(head.epoch).first().map(Succession::last_head) {
-            None if certificate.view > ring.view => ring.lead(certificate.view, &self.directory, self.site),
+            None if certificate.view > ring.view => {
+                ring.lead(certificate.view, &self.directory, self.site);
+                self.new_leaders.push(ring.committee().ring);
+            }
             Some(last) if head != last && (head.epoch < known || head.height >= last.height) => {
                 return Err(Trouble::Retired);
             }
@@ -325,7 +334,8 @@ impl Ring {
             view: View(0),
             save_time: Duration::ZERO,
             gate: Gate::default(),
-            probation: Probation::default(),
+            busy: BanList::default(),
+            wary_until: Instant::default(),
             checked: None,
         }
     }
@@ -348,7 +358,12 @@ impl Ring {
     }
 
     fn lead(&mut self, view: View, directory: &Directory, site: SiteId) {
-        self.view = self.view.max(view);
+        if view > self.view {
+            // What the last leader could take says nothing of this one.
+            self.view = view;
+            self.busy = BanList::default();
+            self.gate.widen();
+        }
         let committee = self.lineage.committee();
         self.save_time =
             directory.save_time(committee, committee.leader(self.view).site, site, committee.quorum());

@@ -28,31 +28,12 @@ impl Slack {
         (self.least + 2 * self.usual).min(self.most)
     }
 
-    /// With room for a delay that is known not to be a liar's doing, which the cap does not apply to.
-    pub fn allowing(&self, excused: Duration) -> Duration {
-        self.allowed().max(self.least + 2 * excused)
-    }
-
     pub fn observe(&mut self, excess: Duration) {
         self.usual = follow(self.usual, excess.min(self.most));
-    }
-
-    /// For an answer whose sender may be delaying on purpose: it earns slack far more slowly.
-    pub fn observe_warily(&mut self, excess: Duration) {
-        self.observe(excess.min(follow(self.usual, excess.min(self.most))));
-    }
-
-    pub fn is_well_above(&self, excess: Duration, other: Duration) -> bool {
-        excess > 2 * other + self.least / 2
-    }
-
-    /// Whether a usual excess is clearly above both ours and this other one.
-    pub fn stands_out(&self, usual: Duration, other: Duration) -> bool {
-        usual > self.usual.max(other) + self.least / 2
     }
 }
 
 /// The next usual excess.
-pub(crate) fn follow(usual: Duration, excess: Duration) -> Duration {
+fn follow(usual: Duration, excess: Duration) -> Duration {
     if excess > usual { usual + (excess - usual) / 16 } else { usual - (usual - excess) / 4 }
 }

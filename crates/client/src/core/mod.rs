@@ -12,13 +12,11 @@ mod introduction;
 mod knowledge;
 mod lateness;
 mod overtaken;
-mod probation;
 mod read;
 mod reroute;
 mod route;
 mod search;
 mod session;
-mod suspicion;
 mod tally;
 mod update;
 
@@ -210,6 +208,7 @@ impl Core {
     /// Begins again what a split has moved, and begins the updates that their gates now have room for.
     fn admit(&mut self, now: Now, out: &mut Vec<Output>) {
         self.reroute(now, out);
+        self.tell_of_new_leaders(now, out);
         while let Some(&ring) = self.knowledge.stirred.last() {
             let Some(tag) = self.knowledge.ring(ring).gate.admit() else {
                 self.knowledge.stirred.pop();
@@ -229,6 +228,19 @@ impl Core {
             (*errand, *admitted) =
                 (Box::new(Update::new(turn, session.clone(), prepared.clone(), ring)), true);
             self.run(now, tag, out, |errand, turn| errand.advance(turn));
+        }
+    }
+
+    fn tell_of_new_leaders(&mut self, now: Now, out: &mut Vec<Output>) {
+        while let Some(ring) = self.knowledge.new_leaders.pop() {
+            let of_ring = self.pending.iter().filter(|(_, pending)| pending.ring == ring);
+            for tag in Vec::from_iter(of_ring.map(|(tag, _)| *tag)) {
+                self.run(now, tag, out, |errand, turn| {
+                    errand.on_new_leader(turn);
+                    None
+                });
+            }
+            self.knowledge.stirred.push(ring);
         }
     }
 

@@ -1,8 +1,8 @@
-//! An update: hand it to the leader, and to others once it is late. Only a certificate ends it.
+//! An update: send it to the leader and to one witness, and try again at doubling intervals. Only a certificate ends it.
 //!
-//! The others are every member while the ration lasts (see [`super::suspicion`]), and beyond it one *witness*.
-//! That is the next in line to lead, who is near the leader and has the update ready should it take over.
-//! An update that is still unanswered a while later goes to every member regardless.
+//! The witness is a nearby member, which forwards the update only if the leader does not propose it in time. Each later
+//! try gives the update to one more member, and offers it by its id to the members that were told before. So a member
+//! is sent the content once, and again only if it asks.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -12,156 +12,138 @@ use keel_machine::Instant;
 use keel_proof::{Certificate, Epoch, Found, Invalid, Outcome, Proof, Query, RingId, ServerId, Verified};
 use keel_wire::Message;
 use keel_wire::reply::{Declined, Reply};
-use keel_wire::ring::{Asker, ToRing};
+use keel_wire::ring::{Asker, Intent, ToRing};
 
 use super::errand::{Errand, Step, Troubles, Turn};
-use super::probation::Scrutiny;
 use super::tally::{Tally, Vote};
 use super::{Done, Prepared, Session};
 use crate::{Certified, Error, Trouble};
 
-const FIRST_RESEND: Duration = Duration::from_secs(1);
-const LONGEST_RESEND: Duration = Duration::from_secs(3);
-const FIRST_BUSY_PAUSE: Duration = Duration::from_millis(50);
+/// The pause after the first retry, after the first "busy", and the longest. Each is drawn from its upper half.
+const FIRST_PAUSE: Duration = Duration::from_secs(1);
+const FIRST_BUSY_PAUSE: Duration = Duration::from_millis(200);
+const LONGEST_PAUSE: Duration = Duration::from_secs(3);
 
-/// When the leader has more than it can take, every update is late, and copies would crowd it more.
-const CROWDED_PATIENCE: Duration = Duration::from_secs(2);
+/// For this long after a member has said "busy", it is offered each update that it is to order.
+const BUSY_FOR: Duration = Duration::from_secs(5);
 
-/// What going by way of a witness may add, on top of what the members allow the leader.
-const DETOUR: Duration = Duration::from_millis(150);
+/// For this long after an update was late, each has f witnesses: the nearest member may be the leader's accomplice.
+const WARY_FOR: Duration = Duration::from_secs(60);
 
 pub(crate) struct Update {
     session: Session,
     prepared: Prepared,
     ring: RingId,
-    /// The newest epoch known when the update began, and the one that it was last sent in.
+    /// The newest epoch known when the update began, and the epoch that it was last sent in.
     known: Epoch,
     sent_in: Option<Epoch>,
-    /// Who led when it began.
-    leader: ServerId,
     began: Instant,
-    /// When it first went to anyone else, and to everyone.
-    witnessed: Option<Instant>,
-    shown: Option<Instant>,
-    witness: Option<ServerId>,
-    /// It tests whether the ring's probation may end.
-    is_test: bool,
-    /// What the network alone would make it take.
+    /// What the network alone would make the update take.
     network: Duration,
-    /// Until it has been.
-    late: Option<Instant>,
-    resend: Instant,
-    resends: u32,
-    /// The members that have said "busy" since it last went to all, and when to try the leader again.
-    busy: BTreeSet<ServerId>,
-    retry: Option<Instant>,
+    /// The members that were sent or offered the update.
+    told: BTreeSet<ServerId>,
+    /// The members that may ask for the content, once for each offer.
+    offered: BTreeSet<ServerId>,
+    next_try: Instant,
     retries: u32,
+    /// When to offer the update again to a member that has said "busy", and how often that has been done.
+    busy: Option<(Instant, ServerId)>,
+    busy_retries: u32,
     tally: Tally,
     troubles: Troubles,
 }
 
 impl Update {
     pub fn new(turn: &mut Turn, session: Session, prepared: Prepared, ring: RingId) -> Self {
-        let (now, faults) = (turn.now.instant, turn.knowledge.committee(ring).faults());
-        let network = turn.knowledge.ring(ring).save_time;
+        let (now, network) = (turn.now.instant, turn.knowledge.ring(ring).save_time);
         Self {
             session,
             prepared,
             ring,
             known: turn.knowledge.committee(ring).epoch,
             sent_in: None,
-            leader: turn.knowledge.ring(ring).leader(),
             began: now,
-            witnessed: None,
-            shown: None,
-            witness: None,
-            is_test: false,
             network,
-            late: Some(now + network + turn.knowledge.suspicion.allowed(now, faults)),
-            resend: now,
-            resends: 0,
-            busy: BTreeSet::new(),
-            retry: None,
+            told: BTreeSet::new(),
+            offered: BTreeSet::new(),
+            next_try: now + network + turn.knowledge.save_slack.allowed(),
             retries: 0,
+            busy: None,
+            busy_retries: 0,
             tally: Tally::default(),
             troubles: Troubles::default(),
         }
     }
 
     fn begin(&mut self, turn: &mut Turn) {
-        let (now, leader, faults) =
-            (turn.now.instant, self.leader, turn.knowledge.committee(self.ring).faults());
-        let ring = turn.knowledge.ring(self.ring);
-        let is_successor = ring.committee().members[0].server != leader;
-        let (scrutiny, crowded, backed_up) =
-            (ring.probation.next_save(now), ring.gate.is_crowded(now), ring.gate.is_backed_up(now));
-        let (usable, suspicion) = (turn.knowledge.is_usable(now, leader), &mut turn.knowledge.suspicion);
-        let follows_a_quiet_spell = suspicion.tries(now, leader);
-        self.is_test = usable && scrutiny == Scrutiny::Test;
-        let suspect = !backed_up && suspicion.suspects(now, leader, faults);
-        let needs_witness = !self.is_test && (!usable || suspect || scrutiny == Scrutiny::Witnessed);
-        let unproven = suspicion.looks_slow(now, leader) || is_successor && !suspicion.knows(leader);
-        let doubted = needs_witness || !self.is_test && (crowded || unproven);
-        if scrutiny == Scrutiny::ShownToAll && !backed_up
-            || follows_a_quiet_spell && !self.is_test
-            || doubted && suspicion.take_ration(now, leader)
-        {
-            return self.submit_to_all(turn);
+        let leader = turn.knowledge.ring(self.ring).leader();
+        self.told.clear();
+        self.tell(turn, leader);
+        let can_reach_leader = turn.knowledge.is_usable(turn.now.instant, leader);
+        let intent = if can_reach_leader { Intent::Witness(turn.knowledge.site()) } else { Intent::Order };
+        for witness in self.witnesses(turn) {
+            self.told.insert(witness);
+            self.submit(turn, witness, intent);
         }
-        self.submit(turn, leader);
         match self.neighbour(turn) {
             Some(neighbour) if neighbour == leader => {}
             Some(neighbour) => self.watch(turn, neighbour, false),
             None => self.gather_votes(turn),
         }
-        if needs_witness {
-            self.submit_to_witness(turn);
-        }
-        let grace = CROWDED_PATIENCE * u32::from(backed_up) + DETOUR * u32::from(needs_witness);
-        self.late = self.late.map(|late| late + grace);
-        self.resend = self.late.unwrap_or(now);
     }
 
-    /// The leader has let this update down.
-    fn show(&mut self, turn: &mut Turn) {
-        if self.late.take().is_none() || turn.knowledge.suspicion.take_ration(turn.now.instant, self.leader) {
-            return self.submit_to_all(turn);
-        }
-        self.submit_to_witness(turn);
-        self.resend = turn.back_off(FIRST_RESEND, 0, LONGEST_RESEND);
+    /// If the leader lies, one of any f other members is honest.
+    fn witnesses(&self, turn: &mut Turn) -> Vec<ServerId> {
+        let (now, mut nearest) = (turn.now.instant, self.untold(turn));
+        let ring = turn.knowledge.ring(self.ring);
+        nearest.truncate(if now < ring.wary_until { ring.committee().faults() } else { 1 });
+        nearest
     }
 
-    /// If the ring has a new leader by now, that is the best witness. One that did not help may be an accomplice.
-    fn submit_to_witness(&mut self, turn: &mut Turn) {
-        let (now, leader) = (turn.now.instant, turn.knowledge.ring(self.ring).leader());
-        let committee = turn.knowledge.committee(self.ring);
-        let mut in_line =
-            committee.servers().skip_while(|server| *server != leader).chain(committee.servers());
-        let is_untold = |server| server != self.leader && Some(server) != self.witness;
-        let witness = in_line.find(|server| is_untold(*server) && turn.knowledge.is_usable(now, *server));
-        drop(in_line);
-        self.witness = witness;
-        self.submit(turn, witness.unwrap_or(leader));
-        self.witnessed.get_or_insert(now);
+    /// The members that have yet to hear of the update: those that we can use first, and the nearest first.
+    fn untold(&self, turn: &Turn) -> Vec<ServerId> {
+        let knowledge = &*turn.knowledge;
+        let members = knowledge.committee(self.ring).members.iter();
+        let mut untold = Vec::from_iter(members.filter(|member| !self.told.contains(&member.server)));
+        untold.sort_by_cached_key(|member| {
+            let delay = knowledge.directory().delay(knowledge.site(), member.site);
+            (!knowledge.is_usable(turn.now.instant, member.server), delay)
+        });
+        untold.into_iter().map(|member| member.server).collect()
     }
 
-    fn submit_to_all(&mut self, turn: &mut Turn) {
-        for server in Arc::clone(turn.knowledge.committee(self.ring)).servers() {
-            self.submit(turn, server);
+    fn retry(&mut self, turn: &mut Turn) {
+        let (now, ring) = (turn.now.instant, turn.knowledge.ring(self.ring));
+        ring.wary_until = now + WARY_FOR;
+        let leader = ring.leader();
+        for member in self.told.clone() {
+            self.offer(turn, member);
         }
-        if self.neighbour(turn).is_none() {
-            self.gather_votes(turn);
+        // If our own link is what is slow, one more copy makes it slower. So f witnesses first get a longer try.
+        let has_enough_witnesses =
+            self.retries == 0 && self.told.len() > turn.knowledge.committee(self.ring).faults();
+        if !self.told.contains(&leader) {
+            self.tell(turn, leader);
+        } else if !has_enough_witnesses {
+            self.tell_another(turn);
         }
-        self.busy.clear();
-        self.witnessed.get_or_insert(turn.now.instant);
-        self.shown.get_or_insert(turn.now.instant);
-        let late = self.late.take().unwrap_or_default();
-        self.resend = turn.back_off(FIRST_RESEND, self.resends, LONGEST_RESEND).max(late);
-        self.resends += 1;
+        self.next_try = turn.back_off(FIRST_PAUSE, self.retries, LONGEST_PAUSE);
+        self.retries += 1;
     }
 
-    fn rests_on(&self, server: ServerId) -> bool {
-        self.witnessed.is_none() && self.leader == server
+    fn tell_another(&mut self, turn: &mut Turn) {
+        if let Some(&member) = self.untold(turn).first() {
+            self.tell(turn, member);
+        }
+    }
+
+    fn tell(&mut self, turn: &mut Turn, member: ServerId) {
+        self.told.insert(member);
+        if turn.knowledge.ring(self.ring).busy.contains(turn.now.instant, member) {
+            self.offer(turn, member);
+        } else {
+            self.submit(turn, member, Intent::Order);
+        }
     }
 
     /// The member at our own site, which is the first that could hand us the certificate.
@@ -177,10 +159,20 @@ impl Update {
         }
     }
 
-    fn submit(&mut self, turn: &mut Turn, server: ServerId) {
-        let asker = self.asker(turn);
+    fn submit(&mut self, turn: &mut Turn, server: ServerId, intent: Intent) {
+        let (asker, update) = (self.asker(turn), self.prepared.update());
         self.sent_in = Some(asker.epoch);
-        turn.send(server, Message::Ring(ToRing::Submit { asker, update: self.prepared.update() }));
+        turn.send(server, Message::Ring(ToRing::Submit { asker, update, intent }));
+    }
+
+    fn offer(&mut self, turn: &mut Turn, server: ServerId) {
+        let (asker, request) = (self.asker(turn), self.prepared.request_key());
+        self.sent_in = Some(asker.epoch);
+        self.offered.insert(server);
+        turn.send(
+            server,
+            Message::Ring(ToRing::Offer { asker, request, author: self.prepared.request().author }),
+        );
     }
 
     fn watch(&self, turn: &mut Turn, server: ServerId, early: bool) {
@@ -253,11 +245,7 @@ impl Update {
     }
 
     fn finish(&self, turn: &mut Turn, outcome: Certified<Outcome>) -> Step {
-        let excess = |since: Instant| turn.now.instant.since(since + self.network);
-        let (excess, since_shown) = (excess(self.began), excess(self.last_told()));
-        let faults = turn.knowledge.committee(self.ring).faults();
-        turn.knowledge.suspicion.answered(turn.now.instant, self.leader, faults, excess, since_shown);
-        self.review_probation(turn, faults, excess);
+        turn.knowledge.save_slack.observe(turn.now.instant.since(self.began + self.network));
         turn.knowledge.ring(self.ring).gate.answered(turn.now.instant);
         // A floor in the new epoch would hide a loss from this user's reads.
         let kept = turn.knowledge.check_kept(self.ring, self.session.floor(self.ring));
@@ -267,56 +255,42 @@ impl Update {
         Some(Ok(Done::Updated(outcome)))
     }
 
-    /// When it last went to members who had not had it.
-    fn last_told(&self) -> Instant {
-        self.shown.or(self.witnessed).unwrap_or(self.began)
-    }
-
-    fn review_probation(&self, turn: &mut Turn, faults: usize, excess: Duration) {
-        let (now, suspicion) = (turn.now.instant, &turn.knowledge.suspicion);
-        // It went to the others late, and the whole of its way still lay ahead.
-        let began_anew = self.last_told() > self.began && now.since(self.last_told()) >= self.network;
-        let sat_on = began_anew && suspicion.is_inexcusable(now, excess, faults);
-        let (shared, ring) = (suspicion.excuse(now, faults), turn.knowledge.ring(self.ring));
-        if sat_on && !ring.gate.is_backed_up(now) {
-            ring.probation.sat_on(now, excess, self.witnessed == Some(self.began));
-        } else if self.is_test && !sat_on {
-            ring.probation.passed_the_test(now);
-        } else {
-            ring.probation.observe(now, excess, shared);
-        }
-    }
-
     fn work_around(&mut self, turn: &mut Turn, from: ServerId, trouble: Trouble) -> Step {
-        let busy = trouble == Trouble::Declined(Declined::Busy);
+        if trouble == Trouble::Declined(Declined::Lacking) {
+            if self.offered.remove(&from) {
+                self.submit(turn, from, Intent::Order);
+            }
+            return None;
+        }
+        let is_busy = trouble == Trouble::Declined(Declined::Busy);
+        let is_news = self.troubles.of(from).is_none_or(|known| *known == Trouble::Declined(Declined::Busy));
         self.troubles.note(turn, from, trouble);
         let committee = turn.knowledge.committee(self.ring);
-        // Any server can send us words, and any number of those outside the ring may lie.
-        let busy = busy && committee.member(from).is_ok();
         let said = committee.servers().filter_map(|member| self.troubles.of(member));
         if said.filter(|trouble| rejects(trouble, committee.epoch)).count() >= committee.quorum() {
             return Some(Err(self.give_up(turn)));
         }
         if self.sent_in < Some(committee.epoch) {
-            self.submit_to_all(turn);
-        } else if busy {
+            self.begin(turn);
+        } else if !self.told.contains(&from) {
+            // Any server can send us words, and any number of those outside the ring may lie.
+        } else if is_busy {
             self.heed_busy(turn, from);
-        } else if self.rests_on(from) {
-            self.submit_to_all(turn);
+        } else if is_news {
+            self.tell_another(turn);
         }
         None
     }
 
-    /// Only the leader needs the update again. The others' answers are a sign of the load.
     fn heed_busy(&mut self, turn: &mut Turn, from: ServerId) {
-        let (now, ring) = (turn.now.instant, turn.knowledge.ring(self.ring));
-        if self.busy.insert(from) && self.busy.len() > ring.committee().faults() {
-            ring.gate.turned_away(now);
+        if self.busy.is_none() {
+            self.busy = Some((turn.back_off(FIRST_BUSY_PAUSE, self.busy_retries, LONGEST_PAUSE), from));
         }
-        if from == ring.leader() {
-            ring.gate.turned_away_by_leader(now);
-            self.retry =
-                self.retry.or_else(|| Some(turn.back_off(FIRST_BUSY_PAUSE, self.retries, LONGEST_RESEND)));
+        let (now, ring) = (turn.now.instant, turn.knowledge.ring(self.ring));
+        ring.busy.ban(now, from, BUSY_FOR);
+        let busy = ring.committee().servers().filter(|member| ring.busy.contains(now, *member)).count();
+        if from == ring.leader() && busy > ring.committee().faults() {
+            ring.gate.narrow(now);
         }
     }
 }
@@ -328,16 +302,13 @@ fn rejects(trouble: &Trouble, epoch: Epoch) -> bool {
 
 impl Errand for Update {
     fn advance(&mut self, turn: &mut Turn) -> Step {
-        self.retries += u32::from(self.retry.take().is_some());
         if self.sent_in.is_none() {
             self.begin(turn);
-        } else if turn.now.instant >= self.resend {
-            let excess = turn.now.instant.since(self.began + self.network);
-            turn.knowledge.suspicion.overdue(turn.now.instant, self.leader, excess);
-            self.show(turn);
+        } else if let Some((_, member)) = self.busy.take().filter(|_| turn.now.instant < self.next_try) {
+            self.busy_retries += 1;
+            self.offer(turn, member);
         } else {
-            let leader = turn.knowledge.ring(self.ring).leader();
-            self.submit(turn, leader);
+            self.retry(turn);
         }
         None
     }
@@ -350,14 +321,21 @@ impl Errand for Update {
     }
 
     fn lost(&mut self, turn: &mut Turn, server: ServerId) -> Step {
-        if self.rests_on(server) {
-            self.show(turn);
+        if self.retries == 0 && turn.knowledge.ring(self.ring).leader() == server {
+            self.tell_another(turn);
         }
         None
     }
 
+    /// A witness may have forwarded the update already, so the new leader is only offered it.
+    fn on_new_leader(&mut self, turn: &mut Turn) {
+        let leader = turn.knowledge.ring(self.ring).leader();
+        self.told.insert(leader);
+        self.offer(turn, leader);
+    }
+
     fn wake(&self) -> Instant {
-        self.retry.map_or(self.resend, |retry| retry.min(self.resend))
+        self.busy.as_ref().map_or(self.next_try, |(at, _)| self.next_try.min(*at))
     }
 
     fn give_up(&mut self, turn: &mut Turn) -> Error {

@@ -5,7 +5,7 @@ use keel_client::{Error, Prepared};
 use keel_proof::*;
 use keel_wire::Message;
 use keel_wire::reply::{Declined, Reply};
-use keel_wire::ring::ToRing;
+use keel_wire::ring::{Intent, ToRing};
 
 use crate::ring::{FAR, HOME, Moment, Ring, owner, save_op, seal};
 use crate::stage::{PATIENCE, Stage, is_introduction};
@@ -17,6 +17,8 @@ const LEADER: ServerId = ServerId(0);
 #[derive(Debug, Default, PartialEq)]
 struct Sent {
     submits: Vec<u32>,
+    witnesses: Vec<u32>,
+    offers: Vec<u32>,
     awaits: Vec<u32>,
     early: Vec<u32>,
 }
@@ -25,16 +27,12 @@ fn submits(servers: &[u32]) -> Sent {
     Sent { submits: servers.to_vec(), ..Sent::default() }
 }
 
-impl Stage {
-    /// A save that follows another closely, as those of a busy client do.
-    fn save(&mut self, ring: &Ring) -> Prepared {
-        self.lone_save(ring);
-        self.core.cancel(self.tag);
-        self.sent();
-        self.lone_save(ring)
-    }
+fn witnessed(leader: u32, witness: u32) -> Sent {
+    Sent { witnesses: vec![witness], ..submits(&[leader]) }
+}
 
-    fn lone_save(&mut self, ring: &Ring) -> Prepared {
+impl Stage {
+    fn save(&mut self, ring: &Ring) -> Prepared {
         let (op, bytes) = (save_op(b"one"), b"one".to_vec().into());
         let prepared = self.session.prepare(self.now.time, 0, ring.key("a"), op, bytes).unwrap();
         self.start(Operation::Update(prepared.clone()));
@@ -46,8 +44,10 @@ impl Stage {
         let mut sent = Sent::default();
         for (server, message) in self.sent() {
             let (list, key) = match message {
-                Message::Ring(ToRing::Submit { update, .. }) => {
-                    (&mut sent.submits, update.entry.signed.request.request_key())
+                Message::Ring(ToRing::Offer { request, .. }) => (&mut sent.offers, request),
+                Message::Ring(ToRing::Submit { update, intent, .. }) => {
+                    let list = if intent == Intent::Order { &mut sent.submits } else { &mut sent.witnesses };
+                    (list, update.entry.signed.request.request_key())
                 }
                 Message::Ring(ToRing::Await { request, early: false, .. }) => (&mut sent.awaits, request),
                 Message::Ring(ToRing::Await { request, early: true, .. }) => (&mut sent.early, request),
@@ -94,20 +94,12 @@ fn vote(moment: &Moment, prepared: &Prepared, server: u32, phase: Phase, view: V
 const SAVED: Option<Outcome> = Some(Outcome::Saved(VersionNumber(1)));
 
 #[test]
-fn a_save_goes_to_the_leader_and_is_awaited_where_the_answer_comes_first() {
+fn a_save_goes_to_the_leader_and_the_nearest_witness_and_is_awaited_where_the_answer_comes_first() {
     let ring = Ring::new();
     let from = |site| Stage::new(&ring, site, owner()).first_sends(&ring);
-    assert_eq!(from(HOME), submits(&[0]));
-    assert_eq!(from(SiteId(2)), Sent { awaits: vec![20], ..submits(&[0]) });
-    assert_eq!(from(FAR), Sent { early: MEMBERS.into(), ..submits(&[0]) });
-}
-
-#[test]
-fn a_save_after_a_quiet_spell_goes_to_every_member() {
-    let ring = Ring::new();
-    let mut stage = Stage::new(&ring, HOME, owner());
-    let prepared = stage.lone_save(&ring);
-    assert_eq!(stage.told(&prepared), submits(&MEMBERS));
+    assert_eq!(from(HOME), witnessed(0, 10));
+    assert_eq!(from(SiteId(2)), Sent { awaits: vec![20], ..witnessed(0, 20) });
+    assert_eq!(from(FAR), Sent { early: MEMBERS.into(), ..witnessed(0, 30) });
 }
 
 #[test]
@@ -120,17 +112,7 @@ fn a_certificate_ends_a_save_raises_the_floor_and_names_the_leader() {
     stage.reply(LEADER, answer(&moment, &prepared));
     assert_eq!(stage.outcome(), SAVED);
     assert_eq!(stage.session.floor(moment.committee.ring).height, moment.certificate.head.height);
-
-    // It is not the home's, so it is doubted at first.
-    assert_eq!(stage.first_sends(&ring), submits(&MEMBERS));
-    for _ in 0..8 {
-        stage.pass(Duration::from_millis(1));
-        let prepared = stage.lone_save(&ring);
-        let moment = order(&mut ring, &stage, &prepared);
-        stage.reply(ServerId(20), answer(&moment, &prepared));
-    }
-    stage.pass(Duration::from_secs(3));
-    assert_eq!(stage.first_sends(&ring), Sent { awaits: vec![0], ..submits(&[20]) });
+    assert_eq!(stage.first_sends(&ring), Sent { awaits: vec![0], ..witnessed(20, 0) });
 }
 
 #[test]
@@ -158,84 +140,34 @@ fn only_commit_votes_of_one_view_from_distinct_members_make_a_certificate() {
 }
 
 #[test]
-fn one_late_save_sends_the_next_ones_to_all_for_a_while() {
-    let mut ring = Ring::new();
+fn a_late_save_goes_to_one_more_member_each_time_and_by_its_id_to_those_that_have_it() {
+    let ring = Ring::new();
     let mut stage = Stage::new(&ring, HOME, owner());
     let prepared = stage.save(&ring);
     stage.sent();
     let (network, waited) = (ring.directory.save_time(ring.lineage.committee(), HOME, HOME, 3), stage.wait());
     assert!(network < waited && waited <= network + Duration::from_millis(350), "{waited:?}");
-    assert_eq!(stage.told(&prepared), submits(&MEMBERS));
-
-    assert_eq!(stage.first_sends(&ring), submits(&MEMBERS));
-    let prepared = stage.save(&ring);
-    let moment = order(&mut ring, &stage, &prepared);
-    stage.reply(LEADER, answer(&moment, &prepared));
-    stage.pass(Duration::from_secs(11));
-    assert_eq!(stage.first_sends(&ring), submits(&[0]));
-}
-
-/// A late save makes the leader suspect, and ten more use up the ration.
-fn save_beyond_the_ration(ring: &Ring, stage: &mut Stage) -> Prepared {
-    stage.save(ring);
+    assert_eq!(stage.told(&prepared), Sent { offers: vec![0, 10], ..Sent::default() });
     stage.wait();
-    (0..10).for_each(|_| drop(stage.save(ring)));
-    stage.save(ring)
+    assert_eq!(stage.told(&prepared), Sent { offers: vec![0, 10], ..submits(&[20]) });
+    stage.wait();
+    assert_eq!(stage.told(&prepared), Sent { offers: vec![0, 10, 20], ..submits(&[30]) });
+    stage.wait();
+    assert_eq!(stage.told(&prepared), Sent { offers: MEMBERS.into(), ..Sent::default() });
 }
 
 #[test]
-fn beyond_a_ration_a_suspects_saves_go_to_one_witness_and_then_to_all_if_late() {
+fn a_member_that_lacks_a_save_is_sent_it_once_for_each_offer() {
     let ring = Ring::new();
     let mut stage = Stage::new(&ring, HOME, owner());
-    let prepared = save_beyond_the_ration(&ring, &mut stage);
-    assert_eq!(stage.told(&prepared), submits(&[0, 10]));
-    stage.wait();
-    assert_eq!(stage.told(&prepared), submits(&MEMBERS));
-}
-
-#[test]
-fn a_witness_that_did_not_help_is_not_asked_again() {
-    let ring = Ring::new();
-    let mut stage = Stage::new(&ring, HOME, owner());
-    let prepared = save_beyond_the_ration(&ring, &mut stage);
-    (0..4).for_each(|_| stage.start_another(Operation::Update(prepared.clone())));
-    assert_eq!(stage.told(&prepared), submits(&[0, 10].repeat(5)));
-    stage.wait();
-    // What the ration has regained goes to the first few.
-    assert!(stage.told(&prepared).submits.ends_with(&[20, 20]));
-}
-
-fn answer_and_pause(ring: &mut Ring, stage: &mut Stage, prepared: &Prepared, sits_on_it: bool) {
-    if sits_on_it {
-        let until_shown = stage.wait();
-        stage.pass(until_shown);
-    }
-    let moment = order(ring, stage, prepared);
-    stage.reply(LEADER, answer(&moment, prepared));
-    stage.pass(Duration::from_secs(60));
-}
-
-#[test]
-fn a_save_that_was_sat_on_is_not_forgotten_with_time() {
-    let mut ring = Ring::new();
-    let mut stage = Stage::new(&ring, HOME, owner());
     let prepared = stage.save(&ring);
-    answer_and_pause(&mut ring, &mut stage, &prepared, true);
-    assert_eq!(stage.first_sends(&ring), submits(&MEMBERS));
-}
-
-#[test]
-fn probation_ends_only_if_the_save_that_goes_alone_is_not_sat_on() {
-    for (sits_on_it, told_next) in [(true, &MEMBERS[..]), (false, &[0])] {
-        let mut ring = Ring::new();
-        let mut stage = Stage::new(&ring, HOME, owner());
-        let prepared = stage.save(&ring);
-        answer_and_pause(&mut ring, &mut stage, &prepared, true);
-        let alone = (0..200).find_map(|_| {
-            Some(stage.lone_save(&ring)).filter(|prepared| stage.told(prepared) == submits(&[0]))
-        });
-        answer_and_pause(&mut ring, &mut stage, &alone.unwrap(), sits_on_it);
-        assert_eq!(stage.first_sends(&ring), submits(told_next));
+    for (is_offered, sent) in [(false, &[][..]), (true, &[0])] {
+        if is_offered {
+            stage.wait();
+        }
+        stage.sent();
+        (0..3).for_each(|_| stage.reply(LEADER, Reply::Declined(Declined::Lacking)));
+        assert_eq!(stage.told(&prepared), submits(sent));
     }
 }
 
@@ -281,8 +213,8 @@ fn a_leader_whose_link_is_down_is_late_at_once() {
     let prepared = stage.save(&ring);
     stage.sent();
     stage.link(LEADER, false);
-    assert_eq!(stage.told(&prepared), submits(&MEMBERS));
-    assert_eq!(stage.first_sends(&ring), submits(&MEMBERS));
+    assert_eq!(stage.told(&prepared), submits(&[20]));
+    assert_eq!(stage.first_sends(&ring), Sent { awaits: vec![10], ..submits(&[0, 10]) });
 }
 
 #[test]
@@ -290,17 +222,48 @@ fn busy_is_retried_and_does_not_stop_the_clock() {
     let ring = Ring::new();
     let mut stage = Stage::new(&ring, HOME, owner());
     let prepared = stage.save(&ring);
-    let mut rounds = 0;
-    while stage.told(&prepared) == submits(&[0]) {
-        stage.reply(LEADER, Reply::Declined(Declined::Busy));
-        assert_eq!(stage.told(&prepared), Sent::default());
+    stage.sent();
+    stage.reply(LEADER, Reply::Declined(Declined::Busy));
+    assert_eq!(stage.told(&prepared), Sent::default());
+    let mut others_told = Vec::new();
+    while !others_told.contains(&20) {
+        assert!(stage.now.instant.0 < Duration::from_secs(2));
         stage.wait();
-        rounds += 1;
+        let sent = stage.told(&prepared);
+        assert!(sent.offers.contains(&0) && !sent.submits.contains(&0), "{sent:?}");
+        others_told.extend(sent.submits);
+        stage.reply(LEADER, Reply::Declined(Declined::Busy));
     }
-    assert!((2..6).contains(&rounds));
     assert!(
         matches!(stage.wait_for_the_end(), Error::Unknown { request, .. } if request == prepared.ticket())
     );
+}
+
+#[test]
+fn a_leader_that_is_busy_is_sent_no_content_unasked_for_a_while() {
+    let ring = Ring::new();
+    let mut stage = Stage::new(&ring, HOME, owner());
+    stage.save(&ring);
+    [0, 10].into_iter().for_each(|member| stage.reply(ServerId(member), Reply::Declined(Declined::Busy)));
+    assert_eq!(stage.first_sends(&ring), Sent { offers: vec![0], witnesses: vec![10], ..Sent::default() });
+    stage.core.cancel(stage.tag);
+    stage.pass(Duration::from_secs(6));
+    assert_eq!(stage.first_sends(&ring), witnessed(0, 10));
+}
+
+#[test]
+fn a_new_leader_is_offered_every_waiting_save_at_once() {
+    let mut ring = Ring::new();
+    let mut stage = Stage::new(&ring, HOME, owner());
+    let waiting = stage.save(&ring);
+    let (op, bytes) = (save_op(b"two"), b"two".to_vec().into());
+    let answered = stage.session.prepare(stage.now.time, 1, ring.key("b"), op, bytes).unwrap();
+    stage.start_another(Operation::Update(answered.clone()));
+    stage.sent();
+    ring.view = View(2);
+    let moment = order(&mut ring, &stage, &answered);
+    stage.reply(LEADER, answer(&moment, &answered));
+    assert_eq!(stage.told(&waiting), Sent { offers: vec![20], ..Sent::default() });
 }
 
 #[test]
@@ -310,7 +273,7 @@ fn one_servers_word_is_never_an_outcome() {
     let prepared = stage.save(&ring);
     stage.sent();
     stage.reply(LEADER, Reply::Declined(Declined::Invalid(Epoch(0), "\x1b[2Jno".into())));
-    assert_eq!(stage.told(&prepared), submits(&MEMBERS));
+    assert_eq!(stage.told(&prepared), submits(&[20]));
     stage.reply(ServerId(10), answer(&ring.save("b", b"another request"), &prepared));
     assert_eq!((stage.outcome(), stage.liars()), (None, vec![ServerId(10)]));
     let error = stage.wait_for_the_end().to_string();
@@ -341,7 +304,7 @@ fn a_save_follows_a_handover_and_then_distrusts_the_old_keys() {
     let prepared = stage.save(&ring);
     stage.sent();
     stage.reply(LEADER, Reply::Declined(Declined::NotHere(ring.lineage.since(Epoch(0)).to_vec())));
-    assert_eq!(stage.told(&prepared), submits(&MEMBERS));
+    assert_eq!(stage.told(&prepared), witnessed(0, 10));
 
     let forged = order(&mut thieves, &stage, &prepared);
     stage.reply(LEADER, answer(&forged, &prepared));
@@ -368,7 +331,7 @@ fn a_client_introduces_its_user_once_on_each_connection_that_carries_updates() {
     let ring = Ring::new();
     let mut stage = Stage::new(&ring, HOME, owner());
     let introduces_first = |stage: &mut Stage| {
-        stage.lone_save(&ring);
+        stage.save(&ring);
         is_introduction(&stage.sent_in_all().into_iter().find(|(to, _)| *to == LEADER).unwrap().1)
     };
     assert!(introduces_first(&mut stage));

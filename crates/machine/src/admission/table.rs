@@ -114,7 +114,7 @@ fn to_ring(message: &ToRing) -> Row {
             Op::Call(_) | Op::Move(_) => from(Client, CHUNK).causes(AN_OPERATION),
             _ => from(Client, CHUNK).causes(AN_OPERATION).rationed(),
         },
-        ToRing::Await { .. } | ToRing::Survey(_) => from(Client, SMALL),
+        ToRing::Offer { .. } | ToRing::Await { .. } | ToRing::Survey(_) => from(Client, SMALL),
         ToRing::Obey(..) => from(Client, LARGE).causes(A_PAGE),
         ToRing::Attest { .. } => from(Server, SMALL).asks(Attestation).causes(A_SEAL),
         ToRing::Pulse(..) => from(Primary, SMALL),
@@ -130,6 +130,8 @@ fn to_member(member: Sender, message: &ToMember) -> Row {
         | ToMember::ViewChange { .. }
         | ToMember::NewView(_)
         | ToMember::Hearsay(_)
+        | ToMember::Holding(_)
+        | ToMember::Wanted(_)
         | ToMember::Evidence(_) => from(member, SMALL),
         ToMember::Forward { .. } => from(Primary, SMALL),
         ToMember::Fetch { .. } => from(Primary, SMALL).asks(Blocks),

@@ -4,7 +4,7 @@ use keel_proof::{
 use keel_proof::{ClusterId, Condition, Entry, Height, Key, Op, ProjectId, Request, VotingKeys};
 use keel_wire::Tag;
 use keel_wire::reply::{Declined, Reply};
-use keel_wire::ring::{Asker, Echo, Standing, ToMember, ToRing, Update};
+use keel_wire::ring::{Asker, Echo, Intent, Standing, ToMember, ToRing, Update};
 use keel_wire::tree::{ToHolder, ToTree};
 
 use super::*;
@@ -63,7 +63,11 @@ fn submit(op: Op) -> Message {
     let request = Request { cluster, author: author.public(), expires: Time(0), nonce: 0, key, op };
     let entry = Entry { signed: request.sign(&author), receipts: Vec::new() };
     let asker = Asker { tag: Tag(0), ring: RingId::CATALOG, epoch: Epoch(0) };
-    Message::Ring(ToRing::Submit { asker, update: Update { entry, content: Default::default() } })
+    Message::Ring(ToRing::Submit {
+        asker,
+        update: Update { entry, content: Default::default() },
+        intent: Intent::Order,
+    })
 }
 
 fn caught(peer: Peer) -> Action {

@@ -1,122 +1,202 @@
-//! What a leader must do, and by when. A member complains, and keeps voting, when
+//! What a leader must do, and by when. `docs/leaders.md` states the whole policy.
 //!
-//! - a request that it forwarded is not certified within the bound. It then relays that request to the
-//!   others, so that their clocks run too;
-//! - a heartbeat is overdue by the bound;
-//! - the leader has fallen silent, has resigned, or was caught cheating;
-//! - a new view does not begin, or certifies nothing.
+//! Every duty has the same deadline: when it began, plus what it costs on the configured network, plus [`SLACK`],
+//! plus our [measured delay](super::delay). A leader that is past a deadline spends its [`Grace`], and once that is
+//! gone we complain. The duties are
 //!
-//! The bound is made from the configured delays and our own [`super::drag`], so no leader can stretch it by
-//! being slow, but only by keeping us busy, and by a second at most. It may be overstepped for a moment: see
-//! [`super::patience`].
+//! - to send pulses;
+//! - to certify a block in a new view, and after that a block each second;
+//! - to certify each guaranteed request that we forward.
+//!
+//! Other requests have the same deadline, but a leader with a backlog may miss it, and may say "busy", for as long as
+//! it is [working hard](super::throughput).
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
 use keel_machine::Instant;
+use keel_machine::flow::RateLimit;
 use keel_proof::{RequestKey, Time};
 use keel_rules::Rules;
 
+use super::grace::Grace;
 use super::peers::SILENCE;
-use super::view_sync::COMPLAINT_SPACING;
 use super::{Ctx, Effect, HEARTBEAT, Pacemaker};
-use crate::pool::Pool;
-use crate::pool::window::QUEUEING;
+use crate::pool::{Class, Pool};
+use crate::pulse;
 
-/// For batching and scheduling. A malicious leader can add about this much to a save.
-const SLACK: Duration = Duration::from_millis(60);
+/// For batching, scheduling, and the queue that a leader's window allows. A liar can add this much to every save.
+pub(crate) const SLACK: Duration = Duration::from_millis(60);
 
-/// A member that stalls again and again excuses the leader each time, so its other clocks never run out.
-/// Longer than a heartbeat and the grace at a start together.
-const BARREN: Duration = Duration::from_secs(3);
+/// Any server now and then stops for a moment. A leader can be late for one part in 200 of the time, which stays out
+/// of the slowest 1% of saves.
+const HICCUP_GRACE: (Duration, u32) = (Duration::from_millis(160), 200);
 
-/// Servers that start together do not start at the same instant. The second runs from the end of the roll call.
-const START_GRACE: Duration = Duration::from_secs(2);
-const ROLL_GRACE: Duration = Duration::from_secs(1);
+/// For a leader that has a backlog and is not yet working hard, as while its window and its connections warm up.
+const BACKLOG_GRACE: (Duration, u32) = (Duration::from_millis(2500), 20);
 
-/// The waiting requests, and what it takes to tell whether a leader must still take one.
+/// Extra grace for a new leader, a step for every f+1 leaders that failed in a row: one of those was honest, so the
+/// fault is not theirs. It is capped low, because the next f leaders may be liars who each use all of it.
+const BACKOFFS: [Duration; 3] =
+    [Duration::from_millis(400), Duration::from_millis(1200), Duration::from_millis(2800)];
+
+/// The failures are forgotten once a leader has certified blocks for this long without being late.
+const PROVEN_AFTER: Duration = Duration::from_millis(750);
+
+/// A new leader cannot save its extra grace for later: it ends this long after the first certificate.
+const EXTRA_GRACE_LASTS: Duration = Duration::from_secs(2);
+
+/// Servers that start together do not start at the same instant.
+const START_GRACE: Duration = Duration::from_millis(1500);
+
+/// A relayed request costs two messages for each member, so a member relays only this many new requests a second,
+/// and as many overdue requests.
+const RELAYS_PER_SECOND: u64 = 5;
+
+/// The waiting requests, and what it takes to tell whether a leader must still take a request.
 pub(crate) struct Requests<'a> {
     pub pool: &'a Pool,
     pub rules: Rules,
     pub time: Time,
+    /// The stamp of the final head.
+    pub certified_at: Time,
 }
 
 pub(super) struct Clocks {
-    opened: Instant,
-    /// No clock runs from before this.
-    excused_until: Instant,
-    last_certified: Instant,
-    /// For how long since then, or since the view changed, a quorum has been in touch. No excuse takes that back.
-    barren: Duration,
-    last_look: Instant,
-    /// Since when a new view has owed its first certificate. Beginning late earns its leader no more time.
-    unproven_since: Option<Instant>,
-    /// When we forwarded each request, oldest first: those beyond the guaranteed shares, and those within.
-    timed: [VecDeque<(Instant, RequestKey)>; 2],
-    /// When the oldest guaranteed request falls due or patience with it runs out, which may be between two ticks.
+    /// No duty began before this.
+    restarted: Instant,
+    /// A leader can cause our stalls, so they restart the clocks only twice at once, and once in 5 s after that.
+    restarts: RateLimit<5000>,
+    /// We have stalled or been cut off since the last look.
+    is_interrupted: bool,
+    /// `None` until a block is certified in this view.
+    last_certified: Option<Instant>,
+    first_certified: Option<Instant>,
+    view_entered: Instant,
+    /// When we forwarded each request, oldest first.
+    guaranteed: VecDeque<(Instant, RequestKey)>,
+    best_effort: VecDeque<(Instant, RequestKey)>,
+    samples: RateLimit<0>,
+    overdue_relays: RateLimit<0>,
+    /// The leader did not propose in time the last request that we were the witness of.
+    neglected_last: bool,
+    hiccup_grace: Grace,
+    backlog_grace: Grace,
+    failed_leaders: usize,
+    /// The first certificate since the leader was last late.
+    on_time_since: Option<Instant>,
+    /// When the leader's next deadline passes or its grace runs out, which may be between two ticks.
     next_look: Option<Instant>,
-    next_relay: Instant,
 }
 
 impl Clocks {
     pub fn new(now: Instant) -> Self {
         Self {
-            opened: now,
-            excused_until: now,
-            last_certified: now,
-            barren: Duration::ZERO,
-            last_look: now,
-            unproven_since: None,
-            timed: Default::default(),
+            restarted: now,
+            restarts: RateLimit::default(),
+            is_interrupted: false,
+            last_certified: Some(now),
+            first_certified: None,
+            view_entered: now,
+            guaranteed: VecDeque::new(),
+            best_effort: VecDeque::new(),
+            samples: RateLimit::default(),
+            overdue_relays: RateLimit::default(),
+            neglected_last: false,
+            hiccup_grace: Grace::new(now, HICCUP_GRACE.0, HICCUP_GRACE.1),
+            backlog_grace: Grace::new(now, BACKLOG_GRACE.0, BACKLOG_GRACE.1),
+            failed_leaders: 0,
+            on_time_since: None,
             next_look: None,
-            next_relay: now,
         }
     }
 
-    pub fn on_epoch(&mut self) {
-        self.unproven_since = None;
+    /// A quorum may be back in touch, and a member that keeps stalling may never see that at a tick.
+    pub fn on_pulse(&mut self, now: Instant) {
+        if self.is_interrupted {
+            self.next_look = Some(now);
+        }
     }
 
     pub fn on_caught_up(&mut self, now: Instant) {
-        self.excused_until = (self.opened + START_GRACE).max(now + ROLL_GRACE);
+        self.restarted = now + START_GRACE;
+    }
+
+    /// The successor of a negligent leader may be its accomplice, so it gets no fresh grace for hiccups. Any successor
+    /// gets `warm_up`, for its connections to reach the ring's rate.
+    pub fn on_leader_failed(&mut self, faults: usize, was_negligent: bool, warm_up: Duration) {
+        self.failed_leaders = self.failed_leaders.saturating_add(1);
+        let backoff = BACKOFFS.into_iter().take(self.failed_leaders / (faults + 1)).next_back();
+        if backoff.is_some() || !was_negligent {
+            self.hiccup_grace.refill();
+        }
+        self.hiccup_grace.take_back_extra();
+        self.hiccup_grace.add_extra(backoff.unwrap_or_default().max(warm_up));
+    }
+
+    pub fn forget_failures(&mut self) {
+        self.failed_leaders = 0;
+        self.hiccup_grace.take_back_extra();
     }
 
     pub fn on_entered_view(&mut self, now: Instant) {
-        self.unproven_since = Some(now);
-        self.barren = Duration::ZERO;
-        self.excused_until = now;
+        self.view_entered = now;
+        self.last_certified = None;
+        self.first_certified = None;
+        self.on_time_since = None;
+        self.backlog_grace.refill();
+        self.forget_requests();
     }
 
-    pub fn on_began_view(&mut self, now: Instant) {
-        self.excused_until = now;
-        self.timed = Default::default();
+    /// The requests are about to be forwarded anew, to the leader of a new view or epoch.
+    pub fn forget_requests(&mut self) {
+        self.guaranteed.clear();
+        self.best_effort.clear();
     }
 
     pub fn on_finalized(&mut self, now: Instant) {
-        self.last_certified = now;
-        self.barren = Duration::ZERO;
-        self.unproven_since = None;
+        self.last_certified = Some(now);
+        if now.since(*self.on_time_since.get_or_insert(now)) >= PROVEN_AFTER {
+            self.forget_failures();
+        }
+        if now.since(*self.first_certified.get_or_insert(now)) >= EXTRA_GRACE_LASTS {
+            self.hiccup_grace.take_back_extra();
+        }
     }
 
-    fn excuse(&mut self, now: Instant) {
-        self.excused_until = self.excused_until.max(now);
-        self.unproven_since = self.unproven_since.and(Some(now));
-    }
-
+    /// For how long we have watched this view without a break.
     pub fn undisturbed_for(&self, now: Instant) -> Duration {
-        now.since(self.excused_until)
+        now.since(self.restarted.max(self.view_entered))
     }
 
-    /// When the clock began on something that has been owed since then.
-    fn clock_from(&self, owed: Instant) -> Instant {
-        owed.max(self.excused_until)
+    fn timed(&mut self, class: Class) -> &mut VecDeque<(Instant, RequestKey)> {
+        match class {
+            Class::Guaranteed => &mut self.guaranteed,
+            Class::BestEffort => &mut self.best_effort,
+        }
     }
 }
 
 impl Pacemaker {
     /// We have sent this request to the leader.
-    pub fn on_forwarded(&mut self, now: Instant, request: RequestKey, guaranteed: bool) {
-        self.clocks.timed[usize::from(guaranteed)].push_back((now, request));
+    pub fn on_forwarded(&mut self, now: Instant, request: RequestKey, class: Class) {
+        self.clocks.timed(class).push_back((now, request));
+    }
+
+    /// We have learnt whether the leader proposed a request in time, as its witness or from its witness.
+    pub fn on_witnessed(&mut self, was_neglected: bool) {
+        self.clocks.neglected_last = was_neglected;
+    }
+
+    /// Whether to forward a request as soon as we are made its witness. A leader that is always a little late is found
+    /// out only by clocks that start when it gets the request.
+    pub fn leader_is_neglectful(&self) -> bool {
+        self.clocks.neglected_last
+    }
+
+    /// Has this request relayed, if the rate of samples allows.
+    pub fn offer_sample(&mut self, ctx: &mut Ctx, request: RequestKey) {
+        relay(ctx, &mut self.clocks.samples, request);
     }
 
     /// When to [`Self::look`] next, besides at each tick.
@@ -126,49 +206,44 @@ impl Pacemaker {
 
     /// Checks the leader against its deadlines. `stalled` says that this server itself has just been unable to run.
     pub fn look(&mut self, ctx: &mut Ctx, requests: &Requests, stalled: bool) {
-        let now = ctx.now;
-        self.clocks.next_look.take_if(|due| *due <= now);
-        for timed in &mut self.clocks.timed {
-            while timed.pop_front_if(|(_, request)| requests.pool.get(request).is_none()).is_some() {}
-        }
+        self.clocks.next_look = None;
         if !ctx.may_vote {
-            return;
+            return self.clocks.forget_requests();
         }
         self.repeat_view_change(ctx);
-        let changing_alone = self.is_changing_view_alone();
-        let passed = now.since(std::mem::replace(&mut self.clocks.last_look, now));
-        if self.has_heard_a_quorum_within(now, BARREN) && !changing_alone {
-            self.clocks.barren += passed.min(BARREN / 3);
-        }
-        if stalled || !self.has_heard_a_quorum_within(now, SILENCE) {
-            // No leader could have done better. But a leader can cause our stalls, and others' late pulses.
-            self.clocks.excuse(now);
-            if let Some(grievance) = self.inexcusable_grievance(ctx) {
-                self.complain_of(ctx, grievance);
-            }
+        if !self.can_judge(ctx, stalled) {
             return;
         }
-        if self.patience.take_pace().is_some_and(|quickest| quickest <= self.save_time(ctx) + SLACK)
-            && !ctx.drag.is_strained(now)
-        {
-            self.patience.forget_failures();
-        }
-
-        if changing_alone {
-            self.clocks.excuse(now);
-        } else if self.should_resign(ctx) {
+        if self.should_resign(ctx) {
             ctx.effects.push(Effect::Rare("resigned"));
             self.complain(ctx, self.view.next());
         } else if let Some(grievance) = self.grievance(ctx, requests) {
-            self.complain_of(ctx, grievance);
+            if !self.is_complaining(ctx.now) {
+                ctx.effects.push(Effect::Rare(grievance));
+            }
+            self.complain(ctx, self.next_good_view(ctx));
         } else if let Some(view) = self.view_for_strays(ctx).into_iter().chain(self.home_view(ctx)).min() {
             self.complain(ctx, view);
         }
     }
 
-    fn has_heard_a_quorum_within(&self, now: Instant, period: Duration) -> bool {
-        let heard = self.others().filter(|member| self.peers.was_fit_within(now, *member, period));
-        1 + heard.count() >= self.committee.quorum()
+    /// No leader can do anything without a quorum, and a member that was not running cannot tell what it did.
+    fn can_judge(&mut self, ctx: &Ctx, stalled: bool) -> bool {
+        let now = ctx.now;
+        if self.is_changing_view_alone() {
+            self.clocks.view_entered = now;
+            return false;
+        }
+        let in_touch = self.others().filter(|member| self.peers.was_fit_within(now, *member, SILENCE));
+        let has_quorum = 1 + in_touch.count() >= self.committee.quorum();
+        self.clocks.is_interrupted |= stalled || !has_quorum;
+        if has_quorum && std::mem::take(&mut self.clocks.is_interrupted) && self.clocks.restarts.is_open(now)
+        {
+            self.clocks.restarts.spend(now, 5, 1);
+            // If everyone was interrupted, the leader has a backlog and cold connections.
+            self.clocks.restarted = self.clocks.restarted.max(now + self.save_time(ctx));
+        }
+        has_quorum
     }
 
     /// A leader that is about to stop goes on proposing until the view has changed.
@@ -178,93 +253,115 @@ impl Pacemaker {
 
     /// Why the leader should go, if it should.
     fn grievance(&mut self, ctx: &mut Ctx, requests: &Requests) -> Option<&'static str> {
-        let (bound, stretch) = (self.bound(ctx), self.patience.stretch());
-        if let Some(grievance) = self.inexcusable_grievance(ctx) {
-            Some(grievance)
-        } else if self.leader_resigned || self.leader_is_silent(ctx) {
-            Some("complained of a leader that is gone")
-        } else if self.is_changing_view {
-            let late = self.clocks.undisturbed_for(ctx.now) > bound * 3 / 2 + stretch;
-            late.then_some("complained of a view that did not begin")
-        } else {
-            let bound = if self.is_overloaded(ctx) { bound + QUEUEING } else { bound };
-            self.is_too_late(ctx, requests, bound).then_some("complained of a leader that is late")
-        }
-    }
-
-    /// The grievances that no stall of ours explains.
-    fn inexcusable_grievance(&self, ctx: &Ctx) -> Option<&'static str> {
         if self.leader_cheated || ctx.convicted.contains(&self.leader()) {
-            Some("complained of a leader that cheated")
-        } else if self.clocks.barren > BARREN + self.bound(ctx) * 3 / 2 + self.patience.stretch() {
-            Some("complained of a leader that certifies nothing")
+            return Some("complained of a leader that cheated");
+        }
+        if self.leader_resigned {
+            return Some("complained of a leader that is gone");
+        }
+        let missed_duty = self.missed_duty(ctx, requests);
+        let is_throttling = self.is_throttling(ctx, requests);
+        missed_duty.or(is_throttling.then_some("complained of a leader that is busy and does little"))
+    }
+
+    /// The one formula.
+    fn deadline(&self, ctx: &Ctx, began: Instant, cost: Duration) -> Instant {
+        began.max(self.clocks.restarted) + cost + SLACK + ctx.delay.on_a_save(ctx.now, &self.committee)
+    }
+
+    fn missed_duty(&mut self, ctx: &mut Ctx, requests: &Requests) -> Option<&'static str> {
+        let (now, save_time) = (ctx.now, self.save_time(ctx));
+        let last_pulse =
+            if self.leader() == self.me { Some(now) } else { self.peers.last_fit(self.leader()) };
+        let pulse = self.deadline(ctx, last_pulse.unwrap_or_default(), pulse::SPACING * 2);
+        let block = match self.clocks.last_certified {
+            Some(last) => self.deadline(ctx, last, HEARTBEAT + save_time),
+            // A view change adds two one-way delays to the four of a save.
+            None => self.deadline(ctx, self.clocks.view_entered, save_time * 3 / 2),
+        };
+        let request = self.oldest_deadline(ctx, requests, Class::Guaranteed);
+        let duties = [
+            (Some(pulse), "complained of a leader that is gone"),
+            (Some(block), "complained of a leader that certifies nothing"),
+            (request, "complained of a leader that is late"),
+        ];
+        let (deadline, grievance) = duties.into_iter().filter_map(|(at, why)| Some((at?, why))).min()?;
+
+        let discount = self.discount(ctx, requests);
+        self.clocks.hiccup_grace.spend(now, now.since(deadline), discount);
+        if deadline < now {
+            self.clocks.on_time_since = None;
+        }
+        let grace = self.clocks.hiccup_grace.left();
+        if deadline < now && grace.is_zero() {
+            return Some(grievance);
+        }
+        self.clocks.next_look =
+            Some(if deadline < now { now + grace } else { deadline } + Duration::from_millis(1));
+        None
+    }
+
+    /// A busy leader finds the size of its window by overshooting, which delays every request for a while. So its
+    /// grace lasts longer while it works hard, and longer still while its load is new. A leader whose blocks are on
+    /// time has passed over the request, and has no such excuse.
+    fn discount(&self, ctx: &Ctx, requests: &Requests) -> u32 {
+        let blocks_are_late = requests.time.since(requests.certified_at) > self.save_time(ctx);
+        if !self.leader_is_busy() || !blocks_are_late {
+            1
+        } else if ctx.throughput.is_breaking_records(ctx.now) {
+            12
+        } else if ctx.throughput.is_working_hard(ctx.now, self.leader()) {
+            3
         } else {
-            None
+            1
         }
     }
 
-    fn complain_of(&mut self, ctx: &mut Ctx, grievance: &'static str) {
-        if !self.is_complaining(ctx.now) {
-            ctx.effects.push(Effect::Rare(grievance));
-        }
-        self.complain(ctx, self.next_good_view(ctx));
-    }
-
-    /// A pulse has half as far to go as a save.
-    fn leader_is_silent(&self, ctx: &Ctx) -> bool {
-        let last_fit = self.clocks.clock_from(self.peers.last_fit(self.leader()).unwrap_or_default());
-        let drag = ctx.drag.on_a_save(ctx.now, &self.committee) / 2;
-        self.leader() != self.me && ctx.now.since(last_fit) > SILENCE + drag + self.patience.with_silence()
-    }
-
-    fn is_too_late(&mut self, ctx: &mut Ctx, requests: &Requests, bound: Duration) -> bool {
+    /// Whether the leader has had a backlog for too long without working hard. If we measure much delay ourselves,
+    /// everyone's links or processors may be short, and we do not hold the backlog against the leader.
+    fn is_throttling(&mut self, ctx: &mut Ctx, requests: &Requests) -> bool {
         let now = ctx.now;
-        let [other, guaranteed] = [false, true].map(|kind| self.first_due(ctx, requests, kind, bound));
-        if let Some((_, overdue)) = guaranteed.into_iter().chain(other).find(|(due, _)| *due < now)
-            && self.clocks.next_relay <= now
+        let is_excused = ctx.throughput.is_working_hard(now, self.leader())
+            || ctx.delay.on_a_save(now, &self.committee) > SLACK;
+        if is_excused {
+            self.clocks.backlog_grace.refill();
+            self.forget_overdue(ctx);
+        }
+        let overdue_by = now.since(self.oldest_deadline(ctx, requests, Class::BestEffort).unwrap_or(now));
+        let behind_by = if self.leader_is_busy() { Duration::MAX } else { overdue_by };
+        self.clocks.backlog_grace.spend(now, if is_excused { Duration::ZERO } else { behind_by }, 1);
+        !behind_by.is_zero() && self.clocks.backlog_grace.left().is_zero()
+    }
+
+    /// Drops the overdue requests that are not guaranteed. Their clients will offer them again.
+    fn forget_overdue(&mut self, ctx: &mut Ctx) {
+        let cost = self.save_time(ctx);
+        while let Some(&(forwarded, request)) = self.clocks.best_effort.front()
+            && self.deadline(ctx, forwarded, cost) < ctx.now
         {
-            self.clocks.next_relay = now + COMPLAINT_SPACING;
-            ctx.effects.push(Effect::Relay(overdue));
+            self.clocks.best_effort.pop_front();
+            ctx.effects.push(Effect::Forget(request));
         }
-        let heartbeat = self.clocks.clock_from(self.clocks.last_certified + HEARTBEAT) + bound;
-        let proof = self.clocks.unproven_since.map(|since| since + bound * 3 / 2);
-        let strictly_due =
-            guaranteed.map(|(due, _)| due).into_iter().chain(proof).fold(heartbeat, Instant::min);
-        let otherwise_due = other.map_or(now, |(due, _)| due);
-
-        self.patience.spend(now, now.since(otherwise_due), now.since(strictly_due));
-        let [other_left, left] = [false, true].map(|kind| self.patience.left(kind));
-        let next_look = if now <= strictly_due { strictly_due } else { now + left };
-        let too_late = strictly_due < now && left.is_zero();
-        self.clocks.next_look = (!too_late).then(|| next_look + Duration::from_millis(1));
-        too_late || otherwise_due < now && other_left.is_zero()
     }
 
-    /// The request of this kind that the leader has owed for longest, and when it is due.
-    fn first_due(
-        &mut self,
-        ctx: &mut Ctx,
-        requests: &Requests,
-        guaranteed: bool,
-        bound: Duration,
-    ) -> Option<(Instant, RequestKey)> {
-        let (kind, excused) = (usize::from(guaranteed), !guaranteed && self.is_crowded(ctx));
+    /// The deadline of the request of this class that the leader has owed for longest.
+    fn oldest_deadline(&mut self, ctx: &mut Ctx, requests: &Requests, class: Class) -> Option<Instant> {
+        let cost = self.save_time(ctx);
         loop {
-            let &(forwarded, request) = self.clocks.timed[kind].front()?;
+            let &(forwarded, request) = self.clocks.timed(class).front()?;
             if let Some(pending) = requests.pool.get(&request) {
-                let due = self.clocks.clock_from(forwarded) + bound;
-                if ctx.now <= due || !excused && pending.is_owed(&requests.rules, requests.time) {
-                    return Some((due, request));
+                let deadline = self.deadline(ctx, forwarded, cost);
+                if ctx.now <= deadline {
+                    return Some(deadline);
                 }
-                ctx.effects.push(if excused { Effect::ForgetSoon(request) } else { Effect::Forget(request) });
+                if pending.is_owed(&requests.rules, requests.time) {
+                    relay(ctx, &mut self.clocks.overdue_relays, request);
+                    return Some(deadline);
+                }
+                ctx.effects.push(Effect::Forget(request));
             }
-            self.clocks.timed[kind].pop_front();
+            self.clocks.timed(class).pop_front();
         }
-    }
-
-    /// How long a request may take from when we forward it.
-    pub(super) fn bound(&self, ctx: &Ctx) -> Duration {
-        self.save_time(ctx) + SLACK + ctx.drag.on_a_save(ctx.now, &self.committee)
     }
 
     /// From our sending a request to our holding its certificate, if the f nearest members are silent.
@@ -275,5 +372,12 @@ impl Pacemaker {
         let here = committee.member(self.me).map_or(leader, |member| member.site);
         let network = context.directory.save_time(committee, leader, here, committee.members.len());
         network + context.sync_time * 4 + context.sign_time * 2
+    }
+}
+
+fn relay(ctx: &mut Ctx, limit: &mut RateLimit<0>, request: RequestKey) {
+    if limit.is_open(ctx.now) {
+        limit.spend(ctx.now, 1, RELAYS_PER_SECOND);
+        ctx.effects.push(Effect::Relay(request));
     }
 }

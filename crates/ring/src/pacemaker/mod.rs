@@ -2,18 +2,18 @@
 //!
 //! The pacemaker cannot touch the vote state. It is told of each change of view, and answers with [`Effect`]s.
 //!
-//! - [`deadline`] says what a leader must do, and by when. [`drag`], [`patience`] and [`overload`] allow for delays
-//!   that are not the leader's fault.
+//! - [`deadline`] says what a leader must do, and by when. It rests on the [`delay`] that we measure, the leader's
+//!   [`grace`], and its [`throughput`].
 //! - [`next_leader`] picks the view to ask for.
 //! - [`view_sync`] counts complaints (rule V1), and keeps the members in one view.
 //! - [`peers`] holds what the other members say of themselves.
 
 mod deadline;
-mod drag;
+mod delay;
+mod grace;
 mod next_leader;
-mod overload;
-mod patience;
 mod peers;
+mod throughput;
 mod view_sync;
 
 use std::collections::BTreeSet;
@@ -27,14 +27,21 @@ use keel_wire::ring::Progress;
 
 use self::deadline::Clocks;
 pub(crate) use self::deadline::Requests;
-pub(crate) use self::drag::Drag;
-use self::overload::Overload;
-use self::patience::Patience;
+pub(crate) use self::delay::MeasuredDelay;
 pub(crate) use self::peers::Peers;
+use self::throughput::Rate;
+pub(crate) use self::throughput::Throughput;
 use self::view_sync::ViewSync;
+use crate::pool::window::{Path, QUEUEING};
 
 /// An idle ring certifies an empty head this often, so that readers can tell idle from stale.
 pub(crate) const HEARTBEAT: Duration = Duration::from_secs(1);
+
+/// A member may always guarantee this much weight at a time: eight saves of 4 KiB.
+const LEAST_GUARANTEED: usize = 96 * 1024;
+
+/// The members soon forget a delay that they have measured, so a leader does not fill much of it with a queue.
+const MOST_DELAY_TO_FILL: Duration = Duration::from_millis(400);
 
 pub(crate) struct Pacemaker {
     me: ServerId,
@@ -44,8 +51,8 @@ pub(crate) struct Pacemaker {
     is_changing_view: bool,
     peers: Peers,
     clocks: Clocks,
-    patience: Patience,
-    overload: Overload,
+    /// The weight that this ring certifies.
+    rate: Rate,
     view_sync: ViewSync,
     /// The leaders that were replaced. The list is our own opinion and only steers which view we ask for, so members
     /// need not agree on it, and it outlives the epoch.
@@ -59,7 +66,8 @@ pub(crate) struct Pacemaker {
 pub(crate) struct Ctx<'a> {
     pub now: Instant,
     pub context: &'a Context,
-    pub drag: &'a Drag,
+    pub delay: &'a MeasuredDelay,
+    pub throughput: &'a Throughput,
     /// The servers that were lately caught lying, in any ring.
     pub liars: &'a BanList,
     /// The members that are proven to have signed conflicting statements with their present keys.
@@ -79,9 +87,10 @@ pub(crate) enum Effect {
     RepeatViewChange,
     /// Forward this request to every member, so that they all time the leader on it.
     Relay(RequestKey),
-    /// The leader need not take this request. Forget it now, or keep it for a moment in case the view changes.
+    /// The leader need not take this request.
     Forget(RequestKey),
-    ForgetSoon(RequestKey),
+    /// A leader was replaced for not serving, so less should be expected of the next: see [`Throughput`].
+    LowerStandard,
     /// We have given up the lead of our own will, so the next leader should get our waiting requests early.
     HandOverRequests,
     /// A rare path was taken, which the log and the metrics should show.
@@ -97,8 +106,7 @@ impl Pacemaker {
             is_changing_view: false,
             peers: Peers::default(),
             clocks: Clocks::new(now),
-            patience: Patience::default(),
-            overload: Overload::default(),
+            rate: Rate::default(),
             view_sync: ViewSync::default(),
             deposed: BanList::default(),
             leader_resigned: false,
@@ -121,9 +129,8 @@ impl Pacemaker {
         self.committee = committee;
         self.leader_resigned = false;
         self.view_sync.on_epoch();
-        self.clocks.on_epoch();
         // The epoch may begin under a leader that was deposed, which must not inherit a longer deadline.
-        self.patience.forget_failures();
+        self.clocks.forget_failures();
     }
 
     /// A restart has found the member in this view.
@@ -145,24 +152,23 @@ impl Pacemaker {
         self.judge_outgoing_leader(ctx, view);
         self.view = view;
         self.is_changing_view = true;
+        // The new leader starts gently, so the guaranteed shares do too.
+        self.rate = Rate::default();
         self.leader_resigned = false;
         self.leader_cheated = false;
         self.view_sync.on_entered_view(ctx.now, self.me, view);
         self.clocks.on_entered_view(ctx.now);
     }
 
-    pub fn on_began_view(&mut self, now: Instant) {
+    pub fn on_began_view(&mut self) {
         self.is_changing_view = false;
-        self.clocks.on_began_view(now);
+        self.clocks.forget_requests();
     }
 
-    pub fn on_prepared(&mut self, now: Instant, height: Height) {
-        self.patience.prepared(now, height);
-    }
-
-    pub fn on_finalized(&mut self, now: Instant, height: Height) {
+    /// The final head has moved, over blocks of this weight.
+    pub fn on_finalized(&mut self, now: Instant, weight: usize) {
         self.clocks.on_finalized(now);
-        self.patience.certified(now, height);
+        self.rate.add(now, weight);
     }
 
     pub fn on_invalid_proposal(&mut self) {
@@ -177,6 +183,7 @@ impl Pacemaker {
         let is_member = self.committee.member(from).is_ok();
         if is_member || progress.epoch > self.committee.epoch {
             self.peers.hear(ctx.now, from, progress, our_height);
+            self.clocks.on_pulse(ctx.now);
         }
         if is_member && progress.epoch == self.committee.epoch {
             self.on_member_entered(ctx, from, progress.view);
@@ -186,6 +193,36 @@ impl Pacemaker {
     /// A server has asked where the ring stands, and so gets our pulses for a while.
     pub fn on_inquiry(&mut self, now: Instant, from: ServerId) {
         self.peers.welcome(now, from);
+    }
+
+    pub fn leader_is_busy(&self) -> bool {
+        self.peers.says_busy(self.leader())
+    }
+
+    /// The weight that one member may have guaranteed at a time. All members together then ask the leader for less
+    /// than it has lately been certifying, however narrow its link.
+    pub fn guaranteed_share(&self, ctx: &Ctx) -> usize {
+        let in_flight = self.rate.per_second(ctx.now) * self.save_time(ctx).as_secs_f64();
+        (in_flight as usize / self.committee.members.len()).max(LEAST_GUARANTEED)
+    }
+
+    /// TCP doubles a cold connection's window in each round trip, which is about half a save. A new leader starts
+    /// gently too, so three doublings are enough.
+    fn warm_up(&self, ctx: &Ctx) -> Duration {
+        let save_time = self.save_time(ctx);
+        let in_flight = self.rate.per_second(ctx.now) * save_time.as_secs_f64();
+        (save_time / 2).mul_f64((in_flight / LEAST_GUARANTEED as f64).log2().clamp(0.0, 3.0))
+    }
+
+    /// For our window, if we lead. It goes by the delay that at least one honest member allows for.
+    pub fn path(&self, ctx: &Ctx) -> Path {
+        let mut delays = Vec::from_iter(self.others().map(|member| self.peers.delay_of(member)));
+        delays.sort_unstable();
+        let delay = delays.into_iter().nth_back(self.committee.faults()).unwrap_or_default();
+        Path {
+            expected: self.save_time(ctx) + delay.min(MOST_DELAY_TO_FILL),
+            is_queued: ctx.delay.on_a_save(ctx.now, &self.committee) > delay + QUEUEING,
+        }
     }
 
     pub fn peers(&self) -> &Peers {

@@ -82,6 +82,10 @@ impl Peers {
         self.heard.get(&server).is_some_and(|heard| heard.latest.busy)
     }
 
+    pub fn delay_of(&self, server: ServerId) -> Duration {
+        Duration::from_millis(self.heard.get(&server).map_or(0, |heard| heard.latest.delay_ms.into()))
+    }
+
     pub fn stocked(&self, server: ServerId) -> Option<Epoch> {
         self.heard.get(&server)?.latest.stocked
     }

@@ -20,7 +20,7 @@ use super::{Ctx, Effect, Pacemaker};
 
 const COMPLAINT_LIFE: Duration = Duration::from_millis(1500);
 
-pub(super) const COMPLAINT_SPACING: Duration = Duration::from_millis(200);
+const COMPLAINT_SPACING: Duration = Duration::from_millis(200);
 
 /// A VIEW-CHANGE is sent again this often until the view begins.
 const VIEW_CHANGE_SPACING: Duration = Duration::from_millis(300);

@@ -103,12 +103,7 @@ pub(crate) enum Event {
     /// We have stopped voting in the views below this one.
     EnteredView(View),
     /// The view has its base, and voting starts. With `lead`, we are its leader and have proposed nothing in it.
-    BeganView {
-        view: View,
-        base: Tip,
-        lead: bool,
-    },
-    Prepared(Height),
+    BeganView { view: View, base: Tip, lead: bool },
     /// Two statements of one member that may conflict. Nothing in them is verified yet.
     Suspected(Box<Evidence>),
     /// A rare path was taken, which the log and the metrics should show.

@@ -113,7 +113,6 @@ impl Pbft {
         self.state.prepared = Some(position);
         self.persist(ctx);
         self.sign(ctx, Claim::Vote(Phase::Prepare, Ballot { position, head: head.hash }));
-        ctx.effects.events.push(Event::Prepared(head.height));
     }
 
     pub fn on_vote(&mut self, ctx: &mut Ctx, from: ServerId, vote: Vote) {

@@ -1,38 +1,30 @@
 //! The valid requests that a member holds and has not yet seen certified.
 //!
-//! The leader takes them one user at a time, in turn, so a flood delays only its own user. The pool is
-//! bounded, and when it is under pressure those who hold most of it are turned away first.
+//! The leader takes them from a fair queue, so a flood delays only its own user. The pool is bounded, and when it is
+//! under pressure the users who hold most of it are turned away first.
 
 pub(crate) mod waiters;
 pub(crate) mod window;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use keel_machine::{Instant, Turns};
 use keel_proof::limits::CLOCK_TOLERANCE;
 use keel_proof::{PublicKey, RequestKey, ServerId, Time};
 use keel_rules::{Rules, weight};
-use keel_wire::ring::{ToMember, Update};
+use keel_wire::ring::Update;
 
 const POOL_BYTES: usize = 96 * 1024 * 1024;
 
-/// What a request costs beside its content.
+/// What a request costs in memory beside its encoding.
 const OVERHEAD_BYTES: usize = 2048;
 
 /// Requests waiting for the leader, beyond which it says "busy" to users above their share. A longer
 /// queue would add waiting and no throughput.
-const QUEUE: usize = 512;
+const QUEUE: usize = 1024;
 
-/// Whatever the load, a member times the leader on this many requests of each user, and this many in all.
+/// A member guarantees at most this many requests of one account at a time.
 const GUARANTEED_EACH: usize = 2;
-const GUARANTEED: usize = 64;
-
-/// No more are guaranteed while the guaranteed requests weigh this much, since they need no room in flight.
-const GUARANTEED_WEIGHT: usize = 1024 * 1024;
-
-/// The leader takes guaranteed requests first, up to this many from each member, which may be lying. One that
-/// has a certificate before the leader does may already be sending the next.
-const HURRIED_EACH: usize = 2 * GUARANTEED;
 
 /// Requests that can only be refused, beyond those that are guaranteed.
 const STRANGERS: usize = 128;
@@ -45,51 +37,59 @@ pub(crate) enum Account {
     Strangers,
 }
 
+/// How a member times the leader on a request that it forwards.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Class {
+    /// Whatever the load. There are few of these, and the leader proposes them first.
+    Guaranteed,
+    /// Unless the leader is working hard.
+    BestEffort,
+}
+
 pub(crate) struct Pending {
     pub update: Update,
     pub account: Account,
     pub weight: usize,
-    /// It came within its user's guaranteed share.
-    pub guaranteed: bool,
-    /// It waits for us to propose it.
-    queued: bool,
-    hurried_by: Option<ServerId>,
+    /// Whether we are timing the present leader on it.
+    pub is_forwarded: bool,
+    /// Whether we have sent the present leader its content.
+    is_sent: bool,
+    /// The member that has guaranteed this request: we ourselves, or if we lead, a member that forwarded it.
+    guarantor: Option<ServerId>,
+    /// Whether it waits for us to propose it.
+    is_queued: bool,
 }
 
 #[derive(Default)]
 pub(crate) struct Pool {
     requests: BTreeMap<RequestKey, Pending>,
-    /// Only these count against a share, or a user who always has a few waiting would be guaranteed none.
-    guaranteed_to: BTreeMap<Account, usize>,
     bytes: usize,
     strangers: usize,
-    guaranteed: usize,
-    guaranteed_weight: usize,
-    /// For the leader: what waits to be proposed.
+    /// The weight that each member has guaranteed, and how many guaranteed requests each account has.
+    guaranteed_by: BTreeMap<ServerId, usize>,
+    guaranteed_to: BTreeMap<Account, usize>,
+    /// What waits to be proposed, if we lead. A guaranteed request is in both queues.
     queue: Turns<Account, RequestKey>,
     urgent: VecDeque<RequestKey>,
-    hurried: BTreeMap<ServerId, usize>,
-    /// For the others: requests still to be forwarded, and those that the leader
-    /// was excused. These are kept a little longer, in case it is about to be replaced.
-    pub to_forward: VecDeque<(Instant, RequestKey)>,
-    pub to_drop: VecDeque<(Instant, RequestKey)>,
+    /// The requests that we hold as their witness, and when to forward each unless it is proposed.
+    held: BTreeSet<(Instant, RequestKey)>,
+    /// The requests that we are about to name to the leader, in one message.
+    pub unannounced: Vec<RequestKey>,
 }
 
 impl Pending {
-    pub fn forward(&self) -> ToMember {
-        ToMember::Forward { update: self.update.clone(), guaranteed: self.guaranteed }
-    }
-
     /// Whether a leader is obliged to take this request, wherever its clock stands within the tolerance.
     pub fn is_owed(&self, rules: &Rules, time: Time) -> bool {
         let times = [time - CLOCK_TOLERANCE * 2, time + CLOCK_TOLERANCE];
         times.iter().all(|at| rules.admit(&self.update.entry, *at).is_ok())
     }
 
+    pub fn is_guaranteed(&self) -> bool {
+        self.guarantor.is_some()
+    }
+
     fn bytes(&self) -> usize {
-        OVERHEAD_BYTES
-            + self.update.content.len()
-            + borsh::object_length(&self.update.entry).unwrap_or_default()
+        OVERHEAD_BYTES + borsh::object_length(&self.update).unwrap_or_default()
     }
 }
 
@@ -102,18 +102,9 @@ impl Pool {
         self.requests.keys().copied().collect()
     }
 
-    fn guaranteed_to(&self, account: &Account) -> usize {
-        self.guaranteed_to.get(account).copied().unwrap_or(0)
-    }
-
-    pub fn would_guarantee(&self, account: &Account) -> bool {
-        self.guaranteed_to(account) < GUARANTEED_EACH
-            && self.guaranteed < GUARANTEED
-            && self.guaranteed_weight < GUARANTEED_WEIGHT
-    }
-
-    pub fn has_room(&self, account: &Account, guaranteed: bool) -> bool {
-        if guaranteed {
+    /// A quarter of the pool is kept for guaranteed requests.
+    pub fn has_room(&self, account: &Account, class: Class) -> bool {
+        if class == Class::Guaranteed {
             return self.bytes < POOL_BYTES;
         }
         if *account == Account::Strangers {
@@ -125,32 +116,29 @@ impl Pool {
     }
 
     pub fn insert(&mut self, request: RequestKey, update: Update, account: Account) {
-        let (guaranteed, weight) = (self.would_guarantee(&account), weight(&update.entry));
-        let pending = Pending { update, account, weight, guaranteed, queued: false, hurried_by: None };
-        if guaranteed {
-            *self.guaranteed_to.entry(account).or_default() += 1;
-            self.guaranteed += 1;
-            self.guaranteed_weight += weight;
-        }
+        self.remove(&request);
+        let weight = weight(&update.entry);
+        let pending = Pending {
+            update,
+            account,
+            weight,
+            is_forwarded: false,
+            is_sent: false,
+            guarantor: None,
+            is_queued: false,
+        };
         self.bytes += pending.bytes();
         self.strangers += usize::from(account == Account::Strangers);
-        assert!(self.requests.insert(request, pending).is_none(), "a request is pooled once");
+        self.requests.insert(request, pending);
     }
 
     pub fn remove(&mut self, request: &RequestKey) {
         let Some(pending) = self.requests.remove(request) else { return };
         self.bytes -= pending.bytes();
         self.strangers -= usize::from(pending.account == Account::Strangers);
-        if let Some(hurried) = pending.hurried_by.and_then(|server| self.hurried.get_mut(&server)) {
-            *hurried -= 1;
-        }
-        if pending.guaranteed {
-            self.guaranteed -= 1;
-            self.guaranteed_weight -= pending.weight;
-            match self.guaranteed_to(&pending.account) {
-                1 => self.guaranteed_to.remove(&pending.account),
-                held => self.guaranteed_to.insert(pending.account, held - 1),
-            };
+        if let Some(guarantor) = pending.guarantor {
+            subtract(&mut self.guaranteed_by, guarantor, pending.weight);
+            subtract(&mut self.guaranteed_to, pending.account, 1);
         }
     }
 
@@ -162,54 +150,103 @@ impl Pool {
         }
     }
 
-    pub fn enqueue(&mut self, request: RequestKey) {
-        let pending = self.requests.get_mut(&request).expect("only a pooled request is queued");
-        pending.queued = true;
-        self.queue.push_costing(pending.account, request, pending.weight);
+    /// Forgets the queues and the guarantees, for a new leader.
+    pub fn reset(&mut self) {
+        for pending in self.requests.values_mut() {
+            pending.is_forwarded = false;
+            pending.is_sent = false;
+            pending.guarantor = None;
+            pending.is_queued = false;
+        }
+        self.guaranteed_by.clear();
+        self.guaranteed_to.clear();
+        self.queue = Turns::default();
+        self.urgent.clear();
+        self.held.clear();
+        self.unannounced.clear();
     }
 
-    /// Moves a request ahead of the queue, because a member is timing us on it.
-    pub fn hurry(&mut self, request: RequestKey, by: ServerId) {
-        let waits = |pending: &&mut Pending| pending.queued && pending.hurried_by.is_none();
-        if let Some(pending) = self.requests.get_mut(&request).filter(waits) {
-            pending.hurried_by = Some(by);
-            *self.hurried.entry(by).or_default() += 1;
+    pub fn mark_forwarded(&mut self, request: &RequestKey) {
+        self.requests.entry(*request).and_modify(|pending| pending.is_forwarded = true);
+    }
+
+    /// `None` if the request is gone, or was sent before.
+    pub fn mark_sent(&mut self, request: &RequestKey) -> Option<&Pending> {
+        let pending = self.requests.get_mut(request).filter(|pending| !pending.is_sent)?;
+        pending.is_sent = true;
+        Some(pending)
+    }
+
+    pub fn room_in_queue(&self) -> usize {
+        QUEUE.saturating_sub(self.queue.len())
+    }
+
+    pub fn weight_guaranteed_by(&self, member: ServerId) -> usize {
+        self.guaranteed_by.get(&member).copied().unwrap_or(0)
+    }
+
+    pub fn may_guarantee_to(&self, account: &Account) -> bool {
+        self.guaranteed_to.get(account).is_none_or(|count| *count < GUARANTEED_EACH)
+    }
+
+    /// Counts the request against this member's share until it is certified, and puts it first if it is queued.
+    pub fn guarantee(&mut self, request: RequestKey, member: ServerId) {
+        let Some(pending) = self.requests.get_mut(&request).filter(|it| it.guarantor.is_none()) else {
+            return;
+        };
+        pending.guarantor = Some(member);
+        *self.guaranteed_by.entry(member).or_default() += pending.weight;
+        *self.guaranteed_to.entry(pending.account).or_default() += 1;
+        if pending.is_queued {
             self.urgent.push_back(request);
         }
     }
 
-    pub fn may_be_hurried_by(&self, server: ServerId) -> bool {
-        self.hurried.get(&server).is_none_or(|hurried| *hurried < HURRIED_EACH)
+    pub fn enqueue(&mut self, request: RequestKey) {
+        let pending = self.requests.get_mut(&request).expect("only a pooled request is queued");
+        pending.is_queued = true;
+        self.queue.push_costing(pending.account, request, pending.weight);
+    }
+
+    pub fn dequeue(&mut self) -> Option<RequestKey> {
+        loop {
+            let request = self.urgent.pop_front().or_else(|| self.queue.pop().map(|(_, request)| request))?;
+            if self.requests.get_mut(&request).is_some_and(|pending| std::mem::take(&mut pending.is_queued)) {
+                return Some(request);
+            }
+        }
     }
 
     pub fn any_queued(&self) -> bool {
         !self.queue.is_empty()
     }
 
-    pub fn has_a_long_queue(&self) -> bool {
-        self.queue.len() >= QUEUE / 2
-    }
-
-    pub fn any_hurried(&self) -> bool {
+    pub fn any_urgent(&self) -> bool {
         !self.urgent.is_empty()
     }
 
-    pub fn dequeue(&mut self) -> Option<RequestKey> {
-        loop {
-            let request = self.urgent.pop_front().or_else(|| self.queue.pop().map(|(_, request)| request))?;
-            if self.requests.get_mut(&request).is_some_and(|pending| std::mem::take(&mut pending.queued)) {
-                return Some(request);
-            }
-        }
+    pub fn has_a_long_queue(&self) -> bool {
+        self.queue.len() >= QUEUE / 4
     }
 
-    /// Forgets who was told of what, for a new leader.
-    pub fn reset(&mut self) {
-        self.requests.values_mut().for_each(|pending| (pending.queued, pending.hurried_by) = (false, None));
-        self.urgent.clear();
-        self.hurried.clear();
-        self.queue = Turns::default();
-        self.to_drop.clear();
-        self.to_forward.clear();
+    pub fn hold(&mut self, request: RequestKey, until: Instant) {
+        self.held.insert((until, request));
+    }
+
+    pub fn next_release(&self) -> Option<Instant> {
+        self.held.first().map(|(until, _)| *until)
+    }
+
+    pub fn release(&mut self, now: Instant) -> Option<RequestKey> {
+        self.next_release().filter(|until| *until <= now)?;
+        self.held.pop_first().map(|(_, request)| request)
+    }
+}
+
+/// Leaves no zero behind, so that the map is no larger than the pool.
+fn subtract<Key: Ord>(totals: &mut BTreeMap<Key, usize>, key: Key, amount: usize) {
+    let total = totals.remove(&key).unwrap_or(amount) - amount;
+    if total > 0 {
+        totals.insert(key, total);
     }
 }

@@ -1,8 +1,8 @@
-//! How much a leader may have in flight.
+//! How much weight a leader may have in flight. The window follows the time that blocks take, as in FAST TCP.
 //!
-//! More than the members can take would only queue in their sockets and disks, where everyone waits
-//! alike and the leader looks slow. So the window doubles each round trip while blocks come back on
-//! time, and halves while they are late. Overload then queues at the leader, where users take turns.
+//! More than the links and the members can take would only queue in sockets, where every user and every vote waits
+//! alike, and the leader looks slow. So the leader aims for blocks to take a *target* time, which is well inside its
+//! members' deadline. Overload then queues in the pool, where users have fair shares, and beyond that at the clients.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -10,110 +10,163 @@ use std::time::Duration;
 use keel_machine::Instant;
 use keel_proof::Height;
 
-pub(crate) const LEAST_WINDOW: usize = 3 * 1024 * 1024;
-const MOST_WINDOW: usize = 128 * 1024 * 1024;
+const LEAST: usize = 128 * 1024;
+const MOST: usize = 128 * 1024 * 1024;
 
-/// How much longer than it should a block may take before it is late.
-const LATE_AFTER: Duration = Duration::from_millis(40);
+/// At the start of a server or an epoch: room for a burst of 250 saves of 4 KiB.
+pub(crate) const FIRST: usize = 3 * 1024 * 1024;
 
-/// A little more may be chance, and the window then only grows slowly.
-const TOLERATED: Duration = Duration::from_millis(100);
+/// After a change of leader. The new leader has a backlog, and its links may be no better.
+pub(crate) const FIRST_AFTER_A_FAILURE: usize = 1536 * 1024;
 
-/// What a full window may add to a save, on top of the drag.
-pub(crate) const QUEUEING: Duration = LATE_AFTER.saturating_add(TOLERATED);
+/// The queueing that the window aims for. It leaves most of the members' slack for mistakes.
+pub(crate) const QUEUEING: Duration = Duration::from_millis(30);
 
-/// The drag is mostly not one ring's doing, so to shrink for it would starve the busiest ring and cure nothing.
-/// Beyond this much, it may well be.
-const MOST_DRAG: Duration = Duration::from_millis(400);
+/// How much the window grows in a round trip that meets no queue. When it finds the limit, it overshoots by as much.
+const GROWTH: f64 = 2.0;
 
-pub(crate) struct Flight {
-    blocks: VecDeque<Flown>,
+/// A window that nothing presses on keeps a quarter to spare, even while blocks are late by up to this much.
+const FOLLOWS_LOAD_WITHIN: Duration = Duration::from_millis(250);
+
+/// What the leader knows of its blocks' way, besides the time that they take.
+#[derive(Clone, Copy)]
+pub(crate) struct Path {
+    /// What the members allow a block before any slack.
+    pub expected: Duration,
+    /// Whether the leader's pulses meet a queue that the members' do not, which must then be on its own link.
+    pub is_queued: bool,
+}
+
+pub(crate) struct Window {
+    size: usize,
+    blocks: VecDeque<InFlight>,
     weight: usize,
-    window: usize,
-    /// What the configured delays allow a block, and the least that one has taken, in case they are wrong.
-    expected: Duration,
+    /// What a block takes when none of our own work is queued ahead of it. If that is more than the members allow,
+    /// a smaller window would not help.
     quickest: Option<Duration>,
 }
 
-struct Flown {
+struct InFlight {
     height: Height,
-    since: Instant,
+    proposed: Instant,
     weight: usize,
+    /// The weight in flight once this block was proposed.
+    load: usize,
+    /// Whether that left the window nearly full.
+    filled_window: bool,
 }
 
-impl Flight {
-    pub fn new(expected: Duration) -> Self {
-        Self { blocks: VecDeque::new(), weight: 0, window: LEAST_WINDOW, expected, quickest: None }
+impl Window {
+    pub fn new(size: usize) -> Self {
+        Self { size, blocks: VecDeque::new(), weight: 0, quickest: None }
     }
 
-    pub fn proposed(&mut self, now: Instant, height: Height, weight: usize) {
-        self.blocks.push_back(Flown { height, since: now, weight });
+    pub fn on_proposed(&mut self, now: Instant, height: Height, weight: usize) {
         self.weight += weight;
+        self.blocks.push_back(InFlight {
+            height,
+            proposed: now,
+            weight,
+            load: self.weight,
+            filled_window: self.weight > self.size / 8 * 7,
+        });
     }
 
-    pub fn certified(&mut self, now: Instant, height: Height, drag: Duration) {
+    pub fn on_certified(&mut self, now: Instant, height: Height, path: Path) {
         while let Some(block) = self.blocks.pop_front_if(|block| block.height <= height) {
-            let took = now.since(block.since);
-            self.quickest = Some(self.quickest.map_or(took, |quickest| quickest.min(took)));
-            let took = took.saturating_sub(drag.min(MOST_DRAG));
-            let window = if took > self.allowed() + TOLERATED {
-                self.window.saturating_sub(block.weight / 2)
-            } else if self.weight > self.window / 2 {
-                self.window + if took > self.allowed() { block.weight / 8 } else { block.weight }
-            } else {
-                // A window that is not used says nothing of what the members can take now.
-                self.window.saturating_sub(if self.weight < self.window / 4 { block.weight / 4 } else { 0 })
-            };
-            self.window = window.clamp(LEAST_WINDOW, MOST_WINDOW);
             self.weight -= block.weight;
+            let took = now.since(block.proposed);
+            self.learn_quickest(took, path.expected);
+            // Each block moves the size by its share, so a round trip's blocks move it all the way.
+            let (size, wanted) = (self.size as f64, self.wanted_size(&block, took, path) as f64);
+            let share = block.weight as f64 / block.load.max(1) as f64;
+            self.size = ((size + (wanted - size) * share) as usize).clamp(LEAST, MOST);
         }
+    }
+
+    fn wanted_size(&self, block: &InFlight, took: Duration, path: Path) -> usize {
+        let scaled = |factor: f64| (block.load as f64 * factor) as usize;
+        let target = self.target(path.expected);
+        // This much of the load would have taken the target time.
+        let headroom = target.div_duration_f64(took).clamp(0.5, GROWTH);
+        if took <= target {
+            let met_no_queue = self.quickest.is_some_and(|quickest| took <= quickest + QUEUEING / 2);
+            self.size.max(scaled(if met_no_queue { GROWTH } else { headroom }))
+        } else if block.filled_window || path.is_queued && block.load > self.size / 2 {
+            scaled(headroom)
+        } else {
+            // Nothing shows that our load caused the delay, and holding the load back would only add a backlog to it.
+            let spare = if took <= target + FOLLOWS_LOAD_WITHIN { scaled(1.25) } else { 0 };
+            self.size.min(scaled(GROWTH).max(FIRST)).max(spare)
+        }
+    }
+
+    /// The figure rises only while the window is as small as it can be, and then by little, in case of a hiccup.
+    fn learn_quickest(&mut self, took: Duration, expected: Duration) {
+        let rise = if self.size == LEAST { QUEUEING } else { Duration::ZERO };
+        self.quickest = Some(took.min(self.quickest.unwrap_or(expected) + rise));
+    }
+
+    /// The weight that the next block may have. Small blocks free the window evenly, so a light user waits little.
+    pub fn room(&self) -> usize {
+        self.size.saturating_sub(self.weight).min(self.size / 8)
     }
 
     pub fn blocks(&self) -> usize {
         self.blocks.len()
     }
 
-    pub fn room(&self) -> usize {
-        self.window.saturating_sub(self.weight)
-    }
-
     /// When the oldest block in flight becomes late.
-    pub fn late_from(&self) -> Option<Instant> {
-        self.blocks.front().map(|oldest| oldest.since + self.allowed())
+    pub fn late_from(&self, expected: Duration) -> Option<Instant> {
+        self.blocks.front().map(|oldest| oldest.proposed + self.target(expected))
     }
 
-    fn allowed(&self) -> Duration {
-        self.expected.max(self.quickest.unwrap_or_default()) + LATE_AFTER
+    fn target(&self, expected: Duration) -> Duration {
+        expected.max(self.quickest.unwrap_or_default()) + QUEUEING
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use keel_rules::ENTRY_WEIGHT;
-
     use super::*;
 
-    /// Fills the window, and has all of it certified `ms` later.
-    fn round_trip(flight: &mut Flight, ms: u64) -> usize {
-        let start = Instant::default();
-        for _ in 0..flight.room() / ENTRY_WEIGHT {
-            flight.proposed(start, Height(1), ENTRY_WEIGHT);
+    const BLOCK: usize = 16 * 1024;
+    const BASE: Duration = Duration::from_millis(100);
+
+    /// Keeps the window full for 20 s, behind a link that carries this much weight a second. Returns the weight a
+    /// second, and the longest that a block took, in the last 10 s.
+    fn behind_a_link(per_second: usize, expected: Duration) -> (usize, Duration) {
+        let (mut window, mut link_free) = (Window::new(FIRST), Instant::default());
+        let (mut arrivals, mut height) = (VecDeque::<(Instant, Height, Instant)>::new(), Height(0));
+        let (mut carried, mut longest) = (0, Duration::ZERO);
+        for now in (0..20_000).map(|ms| Instant(Duration::from_millis(ms))) {
+            while let Some((_, height, proposed)) = arrivals.pop_front_if(|(due, ..)| *due <= now) {
+                window.on_certified(now, height, Path { expected, is_queued: false });
+                if now.0.as_secs() >= 10 {
+                    (carried, longest) = (carried + BLOCK, longest.max(now.since(proposed)));
+                }
+            }
+            while window.room() > 0 {
+                height = height.next();
+                window.on_proposed(now, height, BLOCK);
+                link_free = link_free.max(now) + Duration::from_secs_f64(BLOCK as f64 / per_second as f64);
+                arrivals.push_back((link_free + BASE, height, now));
+            }
         }
-        flight.certified(start + Duration::from_millis(ms), Height(1), Duration::ZERO);
-        flight.room()
+        (carried / 10, longest)
     }
 
     #[test]
-    fn the_window_grows_while_blocks_are_on_time_and_shrinks_while_they_are_late() {
-        let mut flight = Flight::new(Duration::from_millis(100));
-        let grown = (0..8).map(|_| round_trip(&mut flight, 100)).last().unwrap();
-        assert!(grown > 4 * LEAST_WINDOW);
-        assert!(round_trip(&mut flight, 300) <= grown / 2 + ENTRY_WEIGHT);
+    fn the_window_fills_a_link_of_any_speed_and_keeps_its_queue_near_the_target() {
+        for per_second in [2, 20, 200].map(|mebibytes| mebibytes << 20) {
+            let (carried, longest) = behind_a_link(per_second, BASE);
+            assert!(carried > per_second * 9 / 10, "{carried} of {per_second}");
+            assert!(longest < BASE + QUEUEING * 2, "{longest:?} at {per_second}");
+        }
     }
 
     #[test]
-    fn a_network_slower_than_configured_does_not_close_the_window() {
-        let mut flight = Flight::new(Duration::from_millis(100));
-        assert!(round_trip(&mut flight, 500) > LEAST_WINDOW);
+    fn a_network_that_is_slower_than_expected_does_not_close_the_window() {
+        assert!(behind_a_link(20 << 20, BASE / 4).0 > 18 << 20);
     }
 }

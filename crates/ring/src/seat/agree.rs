@@ -1,7 +1,5 @@
 //! Where the seat calls PBFT and the pacemaker, and carries out what they return.
 
-use std::time::Duration;
-
 use keel_machine::{Action, Notice};
 use keel_proof::{Claim, Epoch, Phase, Seal, ServerId, View};
 use keel_wire::ring::{Progress, ToMember, Vote};
@@ -12,9 +10,6 @@ use crate::pacemaker::{self, Pacemaker, Requests};
 use crate::pbft::{self, Pbft, QuorumCert, Recipient};
 use crate::record::SeatRecord;
 use crate::step::Step;
-
-/// How long we keep a request that the leader is excused, in case it is replaced for another.
-const KEPT_IF_EXCUSED: Duration = Duration::from_secs(1);
 
 impl Seat {
     /// Applies one of PBFT's rules.
@@ -61,7 +56,6 @@ impl Seat {
                 self.lead = None;
             }
             pbft::Event::BeganView { view, base, lead } => self.on_began_view(step, view, base, lead),
-            pbft::Event::Prepared(height) => self.pacemaker.on_prepared(step.instant(), height),
             // The statements may agree, or be forged, and then prove nothing about anyone.
             pbft::Event::Suspected(evidence) => _ = self.on_evidence(step, *evidence),
             pbft::Event::Rare(what) => step.rare(self.ring(), what),
@@ -73,11 +67,10 @@ impl Seat {
         let (epoch, leader) = (committee.epoch, committee.leader(view).server);
         step.out.push(Action::Notice(Notice::View { ring: self.ring(), epoch, view, leader }));
         if lead {
-            self.take_the_lead(step, base);
+            self.take_the_lead(step, view, base);
         }
-        self.pacemaker.on_began_view(step.instant());
-        let led_last_view = std::mem::replace(&mut self.led_last_view, leader == self.me);
-        self.resubmit_all(step, led_last_view);
+        self.pacemaker.on_began_view();
+        self.resubmit_all(step);
     }
 
     pub(super) fn learn(&mut self, step: &mut Step, quorum: &QuorumCert) {
@@ -116,7 +109,12 @@ impl Seat {
     /// `stalled` says that this server itself has just been unable to run.
     pub(super) fn check_leader(&mut self, step: &mut Step, stalled: bool) {
         let mut ctx = self.pacemaker_ctx(step);
-        let requests = Requests { pool: &self.pool, rules: self.rules(step), time: step.now.time };
+        let requests = Requests {
+            pool: &self.pool,
+            rules: self.rules(step),
+            time: step.now.time,
+            certified_at: self.chain.last().head.time,
+        };
         self.pacemaker.look(&mut ctx, &requests, stalled);
         let effects = ctx.effects;
         self.obey_pacemaker(step, effects);
@@ -126,7 +124,8 @@ impl Seat {
         pacemaker::Ctx {
             now: step.instant(),
             context: step.context,
-            drag: step.drag,
+            delay: step.delay,
+            throughput: step.throughput,
             liars: step.liars,
             convicted: self.convicted(),
             is_caught_up: self.rejoin.is_done(),
@@ -139,7 +138,12 @@ impl Seat {
 
     fn obey_pacemaker(&mut self, step: &mut Step, effects: Vec<pacemaker::Effect>) {
         use pacemaker::Effect;
+        let epoch = self.pbft.committee().epoch;
         for effect in effects {
+            // Entering a view can bring a certificate that ends the epoch, and the next epoch has views of its own.
+            if self.pbft.committee().epoch != epoch {
+                return;
+            }
             match effect {
                 Effect::Complain(view) => self.broadcast(step, ToMember::Complain(view)),
                 Effect::EnterView(view) if view > self.pbft.view() => {
@@ -147,15 +151,9 @@ impl Seat {
                 }
                 Effect::EnterView(_) => {}
                 Effect::RepeatViewChange => self.agree(step, |pbft, ctx| pbft.send_view_change(ctx)),
-                Effect::Relay(request) => {
-                    if let Some(pending) = self.pool.get(&request) {
-                        self.broadcast(step, pending.forward());
-                    }
-                }
+                Effect::Relay(request) => self.relay(step, request),
                 Effect::Forget(request) => self.pool.remove(&request),
-                Effect::ForgetSoon(request) => {
-                    self.pool.to_drop.push_back((step.instant() + KEPT_IF_EXCUSED, request));
-                }
+                Effect::LowerStandard => step.throughput.lower_standard(),
                 Effect::HandOverRequests => self.send_ahead(step),
                 Effect::Rare(what) => step.rare(self.ring(), what),
             }

@@ -388,7 +388,7 @@ impl Seat {
         for block in candidates {
             self.receive(block.head.hash(), self.parcel(step, &block), Origin::Vouched);
         }
-        self.moved_on(step);
+        self.moved_on(step, 0);
         self.follow(step, snapshot.lineage.since(self.pbft.committee().epoch))
             .expect("a lineage is verified");
         self.learn(step, &snapshot.certificate.as_quorum());

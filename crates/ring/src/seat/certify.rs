@@ -68,7 +68,8 @@ impl Seat {
         if !logged && period(before) != period(certificate.head.time) {
             step.log(self.ring(), SeatRecord::Quorum(Arc::clone(&certificate.0)));
         }
-        self.moved_on(step);
+        let entries = finals.iter().flat_map(|held| &held.block.batch.entries);
+        self.moved_on(step, entries.map(keel_rules::weight).sum());
         if let Some(handover) = self.chain.last().handover(certificate) {
             self.follow(step, &[handover]).expect("we executed this handover, and verified its certificate");
         }
@@ -76,7 +77,10 @@ impl Seat {
             self.bequeath(step, held);
             self.membership.count(held);
             step.pace.count(step.now.instant, self.ring(), held.executed.outcomes.len());
-            self.pacemaker.on_final_block(step.instant(), &held.block);
+            if let Some(committee) = self.lineage.committee_at(held.block.head.epoch) {
+                let leader = committee.leader(held.block.batch.view).server;
+                step.throughput.count(step.now.instant, leader, &held.block, committee.members.len() - 1);
+            }
             for (request, _) in &held.executed.outcomes {
                 self.settle(step, *request);
             }
@@ -84,18 +88,12 @@ impl Seat {
         self.publish(step, finals.into_iter().map(|held| held.block).collect());
     }
 
-    /// Drops what the final head has passed.
-    pub(super) fn moved_on(&mut self, step: &mut Step) {
+    /// Tells the parts that the final head has moved, over blocks of this weight.
+    pub(super) fn moved_on(&mut self, step: &mut Step, weight: usize) {
         let height = self.chain.height();
         self.pbft.on_finalized(height);
-        if let Some(lead) = &mut self.lead {
-            lead.flight.certified(
-                step.instant(),
-                height,
-                step.drag.on_a_save(step.instant(), self.pbft.committee()),
-            );
-        }
-        self.pacemaker.on_finalized(step.instant(), height);
+        self.pacemaker.on_finalized(step.instant(), weight);
+        self.on_proposals_certified(step, height);
     }
 
     /// A request has its outcome.
@@ -161,7 +159,6 @@ impl Seat {
         }
         self.renew_key(step);
         let (ended, committee) = (Arc::clone(self.pbft.committee()), Arc::clone(self.lineage.committee()));
-        self.led_last_view = self.pbft.leader() == self.me;
         self.lead = None;
         self.pbft = Pbft::new(self.me, Arc::clone(&committee), Tip::from(last.last_head()));
         self.pacemaker.on_epoch(step.instant(), Arc::clone(&committee));

@@ -1,38 +1,59 @@
 //! Taking in clients' requests.
 //!
-//! A request that already has an outcome gets that outcome. Any other valid one goes to the leader's
-//! queue, or is forwarded to the leader, whose clock then starts.
-
-use std::time::Duration;
+//! A request that already has an outcome gets that outcome. Any other valid request goes into the pool: to the
+//! queue if we lead, and otherwise on its way to the leader (see `forward`).
 
 use keel_machine::Link;
 use keel_proof::limits::{CLOCK_TOLERANCE, REQUEST_LIFETIME};
-use keel_proof::{Entry, Hash, Invalid, Request, RequestKey, Right, ServerId};
+use keel_proof::{Entry, Hash, Invalid, PublicKey, Request, RequestKey, Right, ServerId};
 use keel_wire::reply::{Declined, Reply};
-use keel_wire::ring::{Asker, Update};
+use keel_wire::ring::{Asker, Intent, Update};
 
 use super::Seat;
-use crate::pool::Account;
 use crate::pool::waiters::Waiter;
+use crate::pool::{Account, Class};
 use crate::step::Step;
 
-/// Clients have mostly shown a new leader what they showed us. So we forward it only if, after a round
-/// trip and this much more, it has not been proposed. Guaranteed requests go at once, since the leader may be
-/// the next of f liars.
-const NEW_LEADER_GRACE: Duration = Duration::from_millis(50);
+/// Who gave us a request.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Source {
+    Client(Intent),
+    Member(Class),
+}
 
 impl Seat {
-    pub fn on_submit(&mut self, step: &mut Step, link: Link, asker: Asker, update: Update) {
-        let request = update.entry.signed.request.request_key();
+    pub fn on_submit(&mut self, step: &mut Step, link: Link, asker: Asker, update: Update, intent: Intent) {
+        let (request, committee) = (update.entry.signed.request.request_key(), self.pbft.committee());
         let waiter = Waiter { link, asker, early: false };
-        if asker.epoch < self.pbft.committee().epoch
-            && !self.pbft.committee().range.contains(&update.entry.signed.request.key)
-        {
-            self.send_on(step, &waiter);
-        } else if self.wait(step, request, waiter)
-            && let Err(declined) = self.take_from_client(step, request, update)
-        {
+        if asker.epoch < committee.epoch && !committee.range.contains(&update.entry.signed.request.key) {
+            return self.send_on(step, &waiter);
+        }
+        let is_open = match intent {
+            Intent::Order => self.wait(step, request, waiter),
+            Intent::Witness(_) => self.is_member() && !self.is_decided(&request),
+        };
+        if is_open && let Err(declined) = self.take_in(step, request, update, Source::Client(intent)) {
             step.reply(link, asker.tag, Reply::Declined(declined));
+        }
+    }
+
+    /// `author` is the client's word. It decides only whether we ask for the request.
+    pub fn on_offer(
+        &mut self,
+        step: &mut Step,
+        link: Link,
+        asker: Asker,
+        request: RequestKey,
+        author: PublicKey,
+    ) {
+        if self.wait(step, request, Waiter { link, asker, early: false }) && self.pool.get(&request).is_none()
+        {
+            let has_room = self.has_room(step, &Account::User(author), Source::Client(Intent::Order));
+            step.reply(
+                link,
+                asker.tag,
+                Reply::Declined(if has_room { Declined::Lacking } else { Declined::Busy }),
+            );
         }
     }
 
@@ -45,16 +66,25 @@ impl Seat {
     }
 
     pub(super) fn on_forward(&mut self, step: &mut Step, from: ServerId, update: Update, guaranteed: bool) {
-        let guaranteed =
-            guaranteed && self.pbft.committee().member(from).is_ok() && self.pool.may_be_hurried_by(from);
+        let is_guaranteed = guaranteed && self.honours_guarantee_of(step, from);
+        let class = if is_guaranteed { Class::Guaranteed } else { Class::BestEffort };
         let request = update.entry.signed.request.request_key();
         if self.pool.get(&request).is_none() && !self.is_decided(&request) {
             // The forwarder may be in another epoch, or have another time, so a refusal blames nobody.
-            _ = self.take_in(step, request, update, guaranteed);
+            _ = self.take_in(step, request, update, Source::Member(class));
         }
-        if guaranteed {
-            self.pool.hurry(request, from);
+        if is_guaranteed {
+            self.pool.guarantee(request, from);
         }
+    }
+
+    /// A member may lie about its share. The leader allows each twice what it reckons the share to be, since they
+    /// measure it at different moments.
+    fn honours_guarantee_of(&self, step: &Step, member: ServerId) -> bool {
+        self.pbft.leader() == self.me
+            && self.pbft.committee().member(member).is_ok()
+            && self.pool.weight_guaranteed_by(member)
+                < 2 * self.pacemaker.guaranteed_share(&self.pacemaker_ctx(step))
     }
 
     /// Answers now if it can. Returns whether the request is still open.
@@ -76,57 +106,56 @@ impl Seat {
         matches!(self.chain.last().state.outcome(request), Ok(Some(_)))
     }
 
-    /// A full member takes content only on the word of one that is not. If all are full, none then times the
-    /// leader on a request that it must refuse.
-    fn take_from_client(
-        &mut self,
-        step: &mut Step,
-        request: RequestKey,
-        update: Update,
-    ) -> Result<(), Declined> {
-        let is_news = self.pbft.leader() != self.me && self.pool.get(&request).is_none();
-        if is_news && !update.content.is_empty() && step.context.disk.nearly_full() {
-            return Err(Declined::Full);
-        }
-        self.take_in(step, request, update, false)
-    }
-
-    /// `vouched` says that another member counts it within a guaranteed share.
     fn take_in(
         &mut self,
         step: &mut Step,
         request: RequestKey,
         update: Update,
-        vouched: bool,
+        source: Source,
     ) -> Result<(), Declined> {
+        // A pooled request is replaced only to renew its receipts.
         match self.pool.get(&request) {
             Some(pending) if pending.update.entry.receipts == update.entry.receipts => return Ok(()),
             Some(pending) if pending.is_owed(&self.rules(step), step.now.time) => return Ok(()),
             _ => {}
         }
-        let following = self.pbft.leader() != self.me;
         self.check_update(step, &update)
             .map_err(|why| Declined::Invalid(self.pbft.committee().epoch, why.to_string()))?;
         let account = self.account_of(step, &update.entry);
-        let guaranteed = if following { self.pool.would_guarantee(&account) } else { vouched };
-        let excess = following && !guaranteed && self.pacemaker.turns_copies_away(&self.pacemaker_ctx(step));
-        if !following && self.pool.has_a_long_queue() {
-            self.pacemaker.on_long_queue(step.instant());
-        }
-        if excess || !self.pool.has_room(&account, guaranteed) {
+        if !self.has_room(step, &account, source) {
             return Err(Declined::Busy);
         }
-        if !following && !update.content.is_empty() && step.context.disk.nearly_full() {
+        // If our disk is nearly full, refuse content from clients, but time the leader on what another member relays.
+        // If every disk is full, nobody then times the leader on a request that it must refuse.
+        let leads = self.pbft.leader() == self.me;
+        let may_refuse = leads || matches!(source, Source::Client(_));
+        if may_refuse && !update.content.is_empty() && step.context.disk.nearly_full() {
             return Err(Declined::Full);
         }
-        self.pool.remove(&request);
         self.pool.insert(request, update, account);
-        if following {
-            self.forward(step, request)
-        } else {
-            self.pool.enqueue(request)
+        match source {
+            _ if leads => self.pool.enqueue(request),
+            Source::Client(Intent::Witness(site)) => self.hold_as_witness(step, request, site),
+            Source::Client(Intent::Order) => self.forward_and_relay(step, request),
+            Source::Member(_) => {
+                let was_neglected = self.forward(step, request);
+                self.pacemaker.on_witnessed(was_neglected);
+            }
         }
         Ok(())
+    }
+
+    fn has_room(&self, step: &Step, account: &Account, source: Source) -> bool {
+        let class = match source {
+            _ if self.pbft.leader() != self.me => self.class_to_forward(step, account),
+            Source::Client(_) => Class::BestEffort,
+            Source::Member(class) => class,
+        };
+        // A busy leader's witness costs only memory. More members than that would add copies and no progress.
+        let is_futile = source == Source::Client(Intent::Order)
+            && class == Class::BestEffort
+            && self.pacemaker.leader_is_busy();
+        !is_futile && self.pool.has_room(account, class)
     }
 
     fn check_update(&self, step: &Step, update: &Update) -> Result<(), Invalid> {
@@ -156,50 +185,7 @@ impl Seat {
         if has_a_share { Account::User(*author) } else { Account::Strangers }
     }
 
-    fn forward(&mut self, step: &mut Step, request: RequestKey) {
-        let Some(pending) = self.pool.get(&request) else { return };
-        let tip = self.pbft.state().tip.and_then(|tip| self.chain.executed(&tip.hash));
-        if !tip.is_some_and(|tip| matches!(tip.state.outcome(&request), Ok(Some(_)))) {
-            self.send(step, self.pbft.leader(), pending.forward());
-        }
-        if pending.guaranteed || pending.account != Account::Strangers {
-            self.pacemaker.on_forwarded(step.instant(), request, pending.guaranteed);
-        }
-    }
-
-    /// For a leader that resigns, or gives way to the home. Its successor can then put these in its first block,
-    /// a round trip sooner. They go again when the view begins, so a long queue waits until then.
-    pub(super) fn send_ahead(&self, step: &mut Step) {
-        if !self.pool.has_a_long_queue() {
-            for pending in self.pool.keys().iter().filter_map(|request| self.pool.get(request)) {
-                self.send(step, self.pbft.leader(), pending.forward());
-            }
-        }
-    }
-
-    /// Gives everything that waits to the leader of a view that has just begun. `led` says that we led
-    /// the last one, and so hold requests that nobody else has seen.
-    pub(super) fn resubmit_all(&mut self, step: &mut Step, led: bool) {
-        self.pool.reset();
-        let later = step.instant() + step.delay_to(self.pbft.leader()) * 2 + NEW_LEADER_GRACE;
-        for request in self.pool.keys() {
-            if self.pbft.leader() == self.me {
-                self.pool.enqueue(request);
-            } else if led || self.pool.get(&request).is_some_and(|pending| pending.guaranteed) {
-                self.forward(step, request);
-            } else {
-                self.pool.to_forward.push_back((later, request));
-            }
-        }
-    }
-
     pub(super) fn tick_intake(&mut self, step: &mut Step) {
-        while let Some((_, request)) = self.pool.to_forward.pop_front_if(|(due, _)| *due <= step.instant()) {
-            self.forward(step, request);
-        }
-        while let Some((_, request)) = self.pool.to_drop.pop_front_if(|(due, _)| *due <= step.instant()) {
-            self.pool.remove(&request);
-        }
         let expired = step.now.time - CLOCK_TOLERANCE;
         self.pool.drop_expired(expired);
         self.waiters.drop_expired(expired);

@@ -8,6 +8,7 @@ mod catch_up;
 mod certify;
 mod evidence;
 mod execute;
+mod forward;
 mod intake;
 mod membership;
 mod obey;
@@ -51,8 +52,6 @@ pub(crate) struct Seat {
     pacemaker: Pacemaker,
     /// Set while we lead.
     lead: Option<Lead>,
-    /// If so, we hold requests that no other member has seen.
-    led_last_view: bool,
     chain: Chain,
     orphans: Orphans,
     pool: Pool,
@@ -82,7 +81,6 @@ impl Seat {
             pbft: Pbft::new(step.context.me, Arc::clone(&committee), last_head.into()),
             pacemaker: Pacemaker::new(step.instant(), step.context.me, committee),
             lead: None,
-            led_last_view: false,
             chain: Chain::new(genesis),
             lineage,
             orphans: Orphans::default(),
@@ -135,6 +133,8 @@ impl Seat {
             }
             _ if epoch != current || self.pbft.committee().member(from).is_err() => {}
             ToMember::Hearsay(votes) => self.agree(step, |pbft, ctx| pbft.on_relayed_votes(ctx, votes)),
+            ToMember::Holding(requests) => self.on_holding(step, from, requests),
+            ToMember::Wanted(requests) => self.on_wanted(step, from, requests),
             ToMember::Evidence(evidence) => self.on_evidence(step, *evidence)?,
             ToMember::Propose { view, parcel } => {
                 if self.agree(step, |pbft, ctx| pbft.on_proposal(ctx, from, view, &parcel.block))? {
@@ -188,6 +188,8 @@ impl Seat {
     pub fn poll(&mut self, step: &mut Step) {
         self.execute_ready(step);
         self.propose(step);
+        self.release_held(step);
+        self.announce_neglected(step);
         if self.pacemaker.next_look().is_some_and(|due| due <= step.instant()) {
             self.check_leader(step, false);
         }
@@ -195,10 +197,16 @@ impl Seat {
 
     pub fn deadline(&self) -> Option<Instant> {
         let at_once = self.has_blocks_to_execute().then(Instant::default);
-        at_once.or_else(|| self.next_proposal().into_iter().chain(self.pacemaker.next_look()).min())
+        at_once.or_else(|| {
+            self.next_proposal()
+                .into_iter()
+                .chain(self.pacemaker.next_look())
+                .chain(self.pool.next_release())
+                .min()
+        })
     }
 
-    pub fn has_blocks_to_execute(&self) -> bool {
+    fn has_blocks_to_execute(&self) -> bool {
         self.orphans.any_ready()
     }
 
@@ -223,7 +231,8 @@ impl Seat {
             view: self.pbft.view(),
             certified: self.chain.height(),
             fit: self.may_vote(step) && !self.catch_up.is_copying() && !self.membership.stopping,
-            busy: self.pacemaker.has_queued_lately(step.instant()),
+            busy: self.is_busy(step.instant()),
+            delay_ms: step.delay.on_a_save(step.instant(), self.pbft.committee()).as_millis() as u16,
             stocked: self.membership.stocktaking.filter(|found| found.lacking == 0).map(|found| found.epoch),
         }
     }

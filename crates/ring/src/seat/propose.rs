@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use keel_machine::Instant;
 use keel_proof::map::MissingNode;
-use keel_proof::{Blob, Time};
+use keel_proof::{Blob, Height, Time, View};
 use keel_rules::{Draft, ENTRY_WEIGHT, Error};
 use keel_wire::ring::{Parcel, ToMember};
 
@@ -15,7 +15,7 @@ use super::Seat;
 use crate::blocks::Tip;
 use crate::pacemaker::HEARTBEAT;
 use crate::pbft::PIPELINE_DEPTH;
-use crate::pool::window::Flight;
+use crate::pool::window::{self, Path, Window};
 use crate::step::Step;
 
 /// The spacing of empty blocks while the pipeline is late. They make up for any votes that were lost.
@@ -24,58 +24,80 @@ const LATE_SPACING: Duration = Duration::from_millis(100);
 /// Keeps one ring's block from holding up this server's other rings for long.
 const BLOCK_WEIGHT: usize = 128 * ENTRY_WEIGHT;
 
+/// A leader says that it is busy for this long after it last had a backlog.
+const BUSY_FOR: Duration = Duration::from_millis(300);
+
 pub(super) struct Lead {
     tip: Tip,
     last_proposal: Option<Instant>,
     spacing: Duration,
     next_heartbeat: Instant,
-    pub flight: Flight,
+    window: Window,
+    path: Path,
+    busy_until: Instant,
 }
 
 impl Seat {
-    pub(super) fn take_the_lead(&mut self, step: &Step, base: Tip) {
+    pub(super) fn take_the_lead(&mut self, step: &Step, view: View, base: Tip) {
+        let is_first_view = view == self.pbft.committee().first_view;
         self.lead = Some(Lead {
             tip: base,
             last_proposal: None,
             spacing: Duration::ZERO,
             next_heartbeat: step.instant(),
-            flight: Flight::new(self.pacemaker.save_time(&self.pacemaker_ctx(step))),
+            window: Window::new(if is_first_view { window::FIRST } else { window::FIRST_AFTER_A_FAILURE }),
+            path: self.pacemaker.path(&self.pacemaker_ctx(step)),
+            busy_until: Instant::default(),
         });
+    }
+
+    pub(super) fn on_proposals_certified(&mut self, step: &Step, height: Height) {
+        if let Some(mut lead) = self.lead.take() {
+            lead.path = self.pacemaker.path(&self.pacemaker_ctx(step));
+            lead.window.on_certified(step.instant(), height, lead.path);
+            self.lead = Some(lead);
+        }
+    }
+
+    /// Whether we lead, and have lately had more requests than we could propose.
+    pub fn is_busy(&self, now: Instant) -> bool {
+        self.lead.as_ref().is_some_and(|lead| now < lead.busy_until)
     }
 
     pub(super) fn next_proposal(&self) -> Option<Instant> {
         let lead = self.lead.as_ref()?;
         let parent = &self.chain.executed(&lead.tip.hash)?.head;
         let epoch_is_ending = parent.handover.is_some() && parent.epoch == self.pbft.committee().epoch;
-        if epoch_is_ending || lead.flight.blocks() as u64 >= PIPELINE_DEPTH || self.catch_up.is_damaged() {
+        if epoch_is_ending || lead.window.blocks() as u64 >= PIPELINE_DEPTH || self.catch_up.is_damaged() {
             return None;
         }
         let Some(last) = lead.last_proposal else { return Some(Instant::default()) };
-        Some(match lead.flight.late_from() {
-            late if self.pool.any_queued() && lead.flight.room() > 0 || self.pool.any_hurried() => {
-                // Fewer and larger blocks are less work for members who are behind.
-                last + if late.is_some_and(|late| last >= late) { lead.spacing * 2 } else { lead.spacing }
-            }
-            Some(late) => late.max(last + LATE_SPACING).min(lead.next_heartbeat),
-            None => lead.next_heartbeat,
-        })
+        if self.pool.any_queued() && lead.window.room() > 0 || self.pool.any_urgent() {
+            return Some(last + lead.spacing);
+        }
+        let late = lead.window.late_from(lead.path.expected).map(|late| late.max(last + LATE_SPACING));
+        Some(late.map_or(lead.next_heartbeat, |late| late.min(lead.next_heartbeat)))
     }
 
     pub(super) fn propose(&mut self, step: &mut Step) {
-        if self.next_proposal().is_none_or(|due| due > step.instant()) {
-            return;
+        if self.next_proposal().is_some_and(|due| due <= step.instant()) {
+            if !self.may_vote(step) {
+                self.lead = None;
+            } else if self.propose_block(step).is_err() {
+                self.on_damage(step);
+            }
         }
-        if !self.may_vote(step) {
-            self.lead = None;
-        } else if self.propose_block(step).is_err() {
-            self.on_damage(step);
+        if let Some(lead) = &mut self.lead
+            && (self.pool.any_queued() && lead.window.room() == 0 || self.pool.has_a_long_queue())
+        {
+            lead.busy_until = step.instant() + BUSY_FOR;
         }
     }
 
     fn propose_block(&mut self, step: &mut Step) -> Result<(), MissingNode> {
         let view = self.pbft.view();
         let lead = self.lead.as_ref().expect("only a leader proposes");
-        let (tip, room) = (lead.tip, lead.flight.room());
+        let (tip, room) = (lead.tip, lead.window.room());
         let parent = self.chain.executed(&tip.hash).expect("a leader holds its tip");
         let mut draft =
             self.rules(step).draft(&parent.head, &parent.state, view, step.now.time.max(parent.head.time));
@@ -89,7 +111,7 @@ impl Seat {
             lead.last_proposal = Some(step.instant());
             lead.next_heartbeat = step.instant() + until_heartbeat(step.now.time);
             lead.spacing = step.pace.block_spacing();
-            lead.flight.proposed(step.instant(), tip.height, weight);
+            lead.window.on_proposed(step.instant(), tip.height, weight);
         }
         self.pbft.note_proposal(tip);
         self.hold(step, tip.hash, parcel, executed, false);
@@ -102,7 +124,7 @@ impl Seat {
         let (mut contents, mut weight) = (Vec::new(), 0);
         while !draft.is_closed()
             && weight < BLOCK_WEIGHT
-            && (weight < room || self.pool.any_hurried())
+            && (weight < room || self.pool.any_urgent())
             && let Some(request) = self.pool.dequeue()
         {
             let pending = self.pool.get(&request).expect("only a pooled request is dequeued");

@@ -64,6 +64,7 @@ fn m2_m3_a_leaver_keeps_its_data_and_key_until_the_next_epoch_has_a_head_and_all
         certified: last.height,
         fit: true,
         busy: false,
+        delay_ms: 0,
         stocked: Some(epoch),
     };
     [0, 2, 3].into_iter().for_each(|member| stage.pulse(member, stocked));
@@ -130,7 +131,16 @@ fn a_view_change_that_ends_its_epoch_does_not_count_in_the_next() {
     let (epoch, certified) = (Epoch(1), last.height);
     stage.pulse(
         3,
-        Progress { ring: RING, epoch, view: View(1), certified, fit: true, busy: false, stocked: None },
+        Progress {
+            ring: RING,
+            epoch,
+            view: View(1),
+            certified,
+            fit: true,
+            busy: false,
+            delay_ms: 0,
+            stocked: None,
+        },
     );
     stage.run_for(MOMENT);
     assert!(stage.view_change().is_none());

@@ -15,7 +15,7 @@ use keel_proof::{ServerId, View};
 use keel_ring::{Primary, first_record};
 use keel_wire::admin::{Activity, Instruction, Report};
 use keel_wire::reply::Reply;
-use keel_wire::ring::{Asker, Echo, Progress, Standing, ToMember, ToRing, Update, ViewChange, Vote};
+use keel_wire::ring::{Asker, Echo, Intent, Progress, Standing, ToMember, ToRing, Update, ViewChange, Vote};
 use keel_wire::tree::ToTree;
 use keel_wire::{Message, Tag};
 
@@ -142,6 +142,7 @@ impl Stage {
                 certified,
                 fit: true,
                 busy: self.all_say_busy,
+                delay_ms: 0,
                 stocked: None,
             };
             for other in self.others() {
@@ -286,9 +287,13 @@ impl Stage {
     }
 
     pub fn submit(&mut self, entry: Entry) {
+        self.submit_as(entry, Intent::Order);
+    }
+
+    pub fn submit_as(&mut self, entry: Entry, intent: Intent) {
         let asker = Asker { tag: Tag(0), ring: RING, epoch: Epoch(0) };
         let update = Update { entry, content: Blob::default() };
-        self.ask(ToRing::Submit { asker, update });
+        self.ask(ToRing::Submit { asker, update, intent });
     }
 
     /// Gives what the member then says that it is doing.

@@ -1,14 +1,17 @@
 //! The watch on the leader, whose pulses say all along that it is well.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use keel_machine::{Action, Notice};
 use keel_proof::Phase::Commit;
 use keel_proof::catalog::Record;
-use keel_proof::{Blob, Certificate, Command, Entry, Hash, Head, Height, Op, Order, VersionNumber, View};
+use keel_proof::{
+    Blob, Certificate, Command, Entry, Hash, Head, Height, Op, Order, SiteId, VersionNumber, View,
+};
 use keel_wire::Message;
-use keel_wire::ring::{Echo, Standing, ToMember, ToRing, Update};
+use keel_wire::ring::{Echo, Intent, Standing, ToMember, ToRing, Update};
 
 use crate::peers::{futile, key};
 use crate::stage::{MOMENT, Stage};
@@ -107,20 +110,27 @@ fn order(stage: &Stage, replaces: u64) -> Op {
     Op::Order(Box::new(order.signed_by(&key("administrator", 0))))
 }
 
+/// How many requests the member has forwarded within its guaranteed share. It may also relay one of them.
 fn guaranteed_forwards(stage: &Stage) -> usize {
-    stage.said().filter(|said| matches!(said, ToMember::Forward { guaranteed: true, .. })).count()
+    let requests = stage.said().filter_map(|said| match said {
+        ToMember::Forward { update, guaranteed: true } => Some(update.entry.signed.request.id()),
+        _ => None,
+    });
+    BTreeSet::from_iter(requests).len()
 }
 
 /// Or one old order would give a share of the ring to as many keys as its finder cares to make.
 #[test]
 fn an_order_earns_its_bearer_a_share_only_until_it_is_carried_out() {
-    for (replaces, guaranteed) in [(0, 2), (1, 10)] {
-        let (mut stage, _) = settled();
-        for bearer in 90..100 {
+    for (replaces, guaranteed) in [(0, 2), (1, 5)] {
+        let (mut stage, mut tip) = settled();
+        for bearer in 90..95 {
             let borne = stage.peers.entry(bearer, stage.now.time, order(&stage, replaces));
             stage.submit(borne);
         }
         assert_eq!(guaranteed_forwards(&stage), guaranteed);
+        lead(&mut stage, &mut tip, Duration::from_secs(1));
+        assert_eq!(stage.complaint(), Some(View(1)));
     }
 }
 
@@ -218,20 +228,32 @@ fn a_deposed_leader_is_passed_over() {
     assert_eq!(stage.complaint(), Some(View(5)), "server 0 would lead view 4");
 }
 
-/// Somebody must, or a leader could say that it is busy and sit on whatever nobody forwards.
 #[test]
-fn under_overload_only_the_next_in_line_takes_copies() {
-    for (member, forwards) in [(1, 5), (3, 2)] {
-        let mut stage = Stage::new(member);
+fn a_busy_leader_is_forwarded_only_the_guaranteed_share() {
+    let (mut stage, mut tip) = settled();
+    stage.all_say_busy = true;
+    stage.run_for(MOMENT / 3);
+    flood(&mut stage, &mut tip);
+    for _ in 0..5 {
+        let copy = request(&mut stage);
+        stage.submit(copy);
+    }
+    assert_eq!(guaranteed_forwards(&stage), 2);
+    assert!(!stage.said().any(|said| matches!(said, ToMember::Forward { guaranteed: false, .. })));
+}
+
+/// Or a leader could say that it is busy, and sit on whatever nobody forwards.
+#[test]
+fn a_leader_may_say_that_it_is_busy_only_while_it_works_hard() {
+    for works_hard in [false, true] {
+        let (mut stage, mut tip) = settled();
         stage.all_say_busy = true;
-        let mut tip = stage.peers.genesis.clone();
-        stage.run_for(MOMENT);
-        flood(&mut stage, &mut tip);
-        for _ in 0..5 {
-            let copy = request(&mut stage);
-            stage.submit(copy);
+        for _ in 0..30 {
+            stage.run_for(MOMENT / 3);
+            tip = stage.block_of(&tip, 0, vec![futile(); if works_hard { 100 } else { 1 }]);
+            certify(&mut stage, &tip);
         }
-        assert_eq!(stage.said().filter(|said| matches!(said, ToMember::Forward { .. })).count(), forwards);
+        assert_eq!(stage.complaint().is_none(), works_hard);
     }
 }
 
@@ -280,4 +302,24 @@ fn a_guaranteed_request_needs_no_room_in_flight() {
         })
     });
     assert_eq!(proposed, [false, true]);
+}
+
+#[test]
+fn a_witness_names_what_the_leader_neglects_and_sends_it_once_if_asked() {
+    let (mut stage, _) = settled();
+    let requests = [(); 5].map(|()| request(&mut stage));
+    requests.iter().for_each(|entry| stage.submit_as(entry.clone(), Intent::Witness(SiteId(0))));
+    assert_eq!(guaranteed_forwards(&stage), 0);
+    stage.run_for(MOMENT / 3);
+    let named = Vec::from_iter(stage.said().flat_map(|said| match said {
+        ToMember::Holding(requests) => requests.clone(),
+        _ => Vec::new(),
+    }));
+    assert_eq!((guaranteed_forwards(&stage), named.len()), (2, 3));
+
+    stage.actions.clear();
+    for asker in [1, 0, 0] {
+        stage.hear(asker, ToMember::Wanted(named.clone()));
+    }
+    assert_eq!(stage.said().filter(|said| matches!(said, ToMember::Forward { .. })).count(), 3);
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use keel_client::core::Session;
 use keel_proof::content::Content;
 use keel_proof::{Blob, Condition, Metadata, Op, Right, ServerId};
-use keel_wire::ring::{Asker, ToRing};
+use keel_wire::ring::{Asker, Intent, ToRing};
 use keel_wire::{Message, Tag};
 
 use super::{HOME, RING};
@@ -46,7 +46,7 @@ impl Flood {
             let save = session.prepare(DAWN + sim.now(), nth as u64, file, op, bytes.clone());
             let update = save.expect("the flood is of valid saves").update();
             let to = sim.dice.pick(&followers);
-            sim.pester(0, to, Message::Ring(ToRing::Submit { asker, update }));
+            sim.pester(0, to, Message::Ring(ToRing::Submit { asker, update, intent: Intent::Order }));
         }
         LULL
     }

@@ -145,7 +145,7 @@ fn a_ring_that_sheds_the_test_request_and_serves_its_users_is_not_recovered() {
     save(&mut sim, 0, 100);
     sim.cut_power(lost[0]);
     sim.lose(|_, _, message| {
-        matches!(message, Message::Ring(ToRing::Submit { asker, update })
+        matches!(message, Message::Ring(ToRing::Submit { asker, update, .. })
             if asker.ring == RING && matches!(update.entry.signed.request.op, Op::Appoint(_)))
     });
     let job =

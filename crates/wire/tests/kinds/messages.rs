@@ -34,18 +34,20 @@ fn to_ring(pins: &mut Pins) {
         certified: HEIGHT,
         fit: true,
         busy: false,
+        delay_ms: 9,
         stocked: Some(Epoch(1)),
     };
     let instruction =
         Instruction { ring: RING, mandate: *mandate(), successions: successions(), prepared: Some(quorum()) };
     pins.variants([
-        ToRing::Submit { asker: ASKER, update: update() },
+        ToRing::Submit { asker: ASKER, update: update(), intent: Intent::Witness(keel_proof::SiteId(3)) },
         ToRing::Await { asker: ASKER, request: REQUEST, early: true },
         ToRing::Attest { ring: RING, nonce: HASH },
         ToRing::Member { ring: RING, epoch: EPOCH, message: ToMember::Complain(VIEW) },
         ToRing::Pulse(vec![progress], Echo { mine: 7, yours: Some(8) }),
         ToRing::Survey(TAG),
         ToRing::Obey(TAG, Box::new(instruction)),
+        ToRing::Offer { asker: ASKER, request: REQUEST, author: keel_proof::PublicKey([5; 32]) },
     ]);
     pins.variants([
         ToMember::Propose { view: VIEW, parcel: parcel() },
@@ -64,6 +66,8 @@ fn to_ring(pins: &mut Pins) {
         ToMember::Standing(Box::new(standing())),
         ToMember::Hearsay(vec![(SERVER, vote())]),
         ToMember::Evidence(Box::new(evidence())),
+        ToMember::Holding(vec![REQUEST]),
+        ToMember::Wanted(vec![REQUEST]),
     ]);
 }
 
@@ -152,6 +156,7 @@ fn replies(pins: &mut Pins) {
         Declined::Full,
         Declined::NotWriter,
         Declined::Invalid(EPOCH, "why".into()),
+        Declined::Lacking,
     ]);
     use Activity::*;
     pins.variants([Voting, Rejoining, Copying, AwaitingEpoch, Fenced, Retired]);

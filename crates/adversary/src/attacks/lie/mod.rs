@@ -38,10 +38,10 @@ impl Tactic for Lie {
                 }
                 question
             }
-            Message::Ring(ToRing::Submit { asker, update }) => {
+            Message::Ring(ToRing::Submit { asker, update, .. }) => {
                 (asker.tag, Query::Outcome(update.entry.signed.request.request_key()), None)
             }
-            Message::Ring(ToRing::Await { asker, request, .. }) => {
+            Message::Ring(ToRing::Offer { asker, request, .. } | ToRing::Await { asker, request, .. }) => {
                 (asker.tag, Query::Outcome(*request), None)
             }
             Message::Depot(ToDepot::Upload(uploader, step)) if scene.dice.one_in(2) => {

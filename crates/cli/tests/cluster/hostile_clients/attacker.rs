@@ -12,7 +12,7 @@ use keel_proof::{
 };
 use keel_proof::{Query, Request, Right, SecretKey, Server, Time};
 use keel_wire::reply::Reply;
-use keel_wire::ring::{Asker, ToRing, Update};
+use keel_wire::ring::{Asker, Intent, ToRing, Update};
 use keel_wire::tree::{Read, Span, ToTree};
 use keel_wire::{Lane, Message, Tag};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -87,7 +87,7 @@ impl Attacker {
     }
 
     pub fn submit(&self, update: Update) -> Message {
-        Message::Ring(ToRing::Submit { asker: self.asker(), update })
+        Message::Ring(ToRing::Submit { asker: self.asker(), update, intent: Intent::Order })
     }
 
     pub fn pass(&self, user: &SecretKey) -> Pass {

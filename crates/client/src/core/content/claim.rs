@@ -119,7 +119,7 @@ impl Errand for Claim {
             self.canvass.send(turn, server, depot::Step::Claim { content: self.content, source });
         }
         let size = self.bytes.as_ref().map_or(0, |bytes| bytes.len() as u32);
-        let usual = way.quorum_time + BYTE_TIME * size + turn.knowledge.suspicion.slack.allowed();
+        let usual = way.quorum_time + BYTE_TIME * size + turn.knowledge.save_slack.allowed();
         let from = if *rounds == 1 { turn.now.instant } else { self.canvass.after_a_pause(turn) };
         self.canvass.wake = from + usual;
         None

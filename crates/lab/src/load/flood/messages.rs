@@ -9,7 +9,7 @@ use keel_proof::content::{CHUNK_BYTES, ChunkId, Content};
 use keel_proof::limits::{BATCH_ENTRIES, INLINE_BYTES, PAGE_ITEMS};
 use keel_proof::*;
 use keel_wire::depot::{Relay, Step, ToDepot, Uploader};
-use keel_wire::ring::{Asker, Echo, Parcel, Progress, Standing, ToMember, ToRing, Update};
+use keel_wire::ring::{Asker, Echo, Intent, Parcel, Progress, Standing, ToMember, ToRing, Update};
 use keel_wire::tree::{Purpose, Read, Span, ToHolder, ToTree};
 use keel_wire::{Message, Tag};
 
@@ -195,7 +195,11 @@ impl Messages {
     }
 
     fn submit(&mut self, make: impl FnOnce(&mut Self) -> Update) -> Message {
-        Message::Ring(ToRing::Submit { update: make(self), asker: self.asker(self.ring.ring) })
+        Message::Ring(ToRing::Submit {
+            update: make(self),
+            asker: self.asker(self.ring.ring),
+            intent: Intent::Order,
+        })
     }
 
     fn update(&mut self, path: &str, op: Op, content: Blob) -> Update {
@@ -251,7 +255,16 @@ impl Messages {
     /// Claims to be far ahead in every ring.
     fn pulse(&self, length: usize) -> Message {
         let (epoch, view, certified) = (Epoch(0), View(0), Height(u64::MAX / 2));
-        let boast = |&ring| Progress { ring, epoch, view, certified, fit: true, busy: true, stocked: None };
+        let boast = |&ring| Progress {
+            ring,
+            epoch,
+            view,
+            certified,
+            fit: true,
+            busy: true,
+            delay_ms: 0,
+            stocked: None,
+        };
         let rings = self.directory.rings.keys().cycle().take(length).map(boast).collect();
         Message::Ring(ToRing::Pulse(rings, Echo::default()))
     }

@@ -8,13 +8,15 @@ use keel_proof::content::{ChunkId, Content, Slice};
 use keel_proof::{
     Answer, Attestation, Blob, Block, Certificate, Entry, Epoch, Evidence, Freshness, Hash, Head,
 };
-use keel_proof::{Height, Mandate, Pass, ProjectId, Proof, Query, Quorum, Receipt, RequestKey, RingId, Seal};
+use keel_proof::{
+    Height, Mandate, Pass, ProjectId, Proof, PublicKey, Query, Quorum, Receipt, RequestKey, RingId, Seal,
+};
 use keel_proof::{ServerId, SignedRequest, Succession, Time, View};
 use keel_wire::admin::{Holdings, Instruction, Report};
 use keel_wire::depot::{Challenge, Relay, Response, Step, ToDepot, Transfer, Uploader};
 use keel_wire::reply::{Declined, Reply};
 use keel_wire::ring::{
-    Asker, Echo, NewView, Parcel, Progress, Standing, ToMember, ToRing, Update, ViewChange, Vote,
+    Asker, Echo, Intent, NewView, Parcel, Progress, Standing, ToMember, ToRing, Update, ViewChange, Vote,
 };
 use keel_wire::tree::{Purpose, Push, Read, Span, Tip, ToHolder, ToTree};
 use keel_wire::{Message, Tag};
@@ -105,7 +107,8 @@ macro_rules! wholes {
 kinds! {
     Message { Ring(message), Tree(message), Depot(message), Reply(tag, reply) }
     ToRing {
-        Submit { asker, update },
+        Submit { asker, update, intent },
+        Offer { asker, request, author },
         Await { asker, request, early },
         Attest { ring, nonce },
         Member { ring, epoch, message },
@@ -125,6 +128,8 @@ kinds! {
         Inquire { nonce },
         Standing(standing),
         Hearsay(votes),
+        Holding(requests),
+        Wanted(requests),
         Evidence(evidence),
     }
     ToTree {
@@ -168,7 +173,7 @@ kinds! {
         Report(report),
         Holdings(holdings),
     }
-    Declined { Busy, Behind(time), NoQuorum, NotHere(successions), NoContent, Full, NotWriter, Invalid(epoch, why) }
+    Declined { Busy, Lacking, Behind(time), NoQuorum, NotHere(successions), NoContent, Full, NotWriter, Invalid(epoch, why) }
 }
 
 structures! {
@@ -179,7 +184,7 @@ structures! {
     Instruction { ring, mandate, successions, prepared }
     NewView { view, changes, base }
     Parcel { block, contents }
-    Progress { ring, epoch, view, certified, fit, busy, stocked }
+    Progress { ring, epoch, view, certified, fit, busy, delay_ms, stocked }
     Push { blocks, tip, more }
     Read { tag, pass, ring, epoch, floor, not_before, nonce, query, span }
     Relay { from, to }
@@ -190,7 +195,7 @@ structures! {
 }
 
 wholes! {
-    bool, u64, String, Attestation, Blob, Block, ChunkId, Content, Echo, Epoch, Evidence, Freshness, Hash, Head,
+    bool, u16, u64, String, Intent, PublicKey, Attestation, Blob, Block, ChunkId, Content, Echo, Epoch, Evidence, Freshness, Hash, Head,
     Height, Holdings, Mandate, Pass, ProjectId, Proof, Purpose, Query, Quorum, Receipt, Report, RequestKey, RingId,
     Seal, ServerId, SignedRequest, Slice, Span, Succession, Tag, Time, View, ViewChange, Vote,
 }

@@ -1,7 +1,8 @@
 //! One TCP connection: a stream of bytes from one node to another, on one lane.
 //!
 //! Its messages arrive in order, and a message that finds the outbox full is dropped, as in `keel_net`. Its window
-//! starts at ten packets, doubles in each round trip that fills it, and shrinks again while the connection is idle.
+//! starts at ten packets and doubles in each round trip that fills it. As under BBR, an idle connection keeps its
+//! window. `keel_net` pads a new connection for batches between two primaries, so such a connection starts warm.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -12,13 +13,13 @@ use super::{PAYLOAD_BYTES, Route};
 
 const FIRST_WINDOW_BYTES: u64 = 10 * PAYLOAD_BYTES;
 
+/// A padded window reaches about half of the 1.5 MiB of padding.
+const PADDED_WINDOW_BYTES: u64 = 768 << 10;
+
 /// These three are those of `keel_net`. The strands of the bulk lane are one connection here, with all their windows.
 const WINDOW_BYTES: u64 = 8 << 20;
 const BULK_STRANDS: u64 = 8;
 const OUTBOX_BYTES: u64 = 64 << 20;
-
-/// Linux halves the window of an idle connection each time that this and a round trip have passed.
-const IDLE: Duration = Duration::from_millis(200);
 
 pub struct Connection<T> {
     pub route: Route,
@@ -32,13 +33,12 @@ pub struct Connection<T> {
     received: u64,
     acknowledged: u64,
     window: u64,
-    /// Since the connection was last idle.
     most_in_flight: u64,
-    last_sent: Duration,
 }
 
 impl<T> Connection<T> {
     pub fn new(route: Route) -> Self {
+        let is_padded = route.lane == Lane::Batches && route.from.is_primary && route.to.is_primary;
         Self {
             route,
             in_order_at: Duration::ZERO,
@@ -47,17 +47,15 @@ impl<T> Connection<T> {
             sent: 0,
             received: 0,
             acknowledged: 0,
-            window: FIRST_WINDOW_BYTES,
+            window: if is_padded { PADDED_WINDOW_BYTES } else { FIRST_WINDOW_BYTES },
             most_in_flight: 0,
-            last_sent: Duration::ZERO,
         }
     }
 
     /// Returns false if the outbox has no room for the message.
-    pub fn write(&mut self, now: Duration, bytes: u64, message: T) -> bool {
+    pub fn write(&mut self, bytes: u64, message: T) -> bool {
         let has_room = self.written - self.sent + bytes <= OUTBOX_BYTES;
         if has_room {
-            self.shrink_window_if_idle(now);
             self.written += bytes;
             self.messages.push_back((self.written, message));
         }
@@ -65,12 +63,11 @@ impl<T> Connection<T> {
     }
 
     /// Sends what the window allows, and returns how many bytes that is.
-    pub fn send_allowed(&mut self, now: Duration) -> u64 {
+    pub fn send_allowed(&mut self) -> u64 {
         let bytes = self.written.min(self.acknowledged + self.window) - self.sent;
         if bytes > 0 {
             self.sent += bytes;
             self.most_in_flight = self.most_in_flight.max(self.sent - self.acknowledged);
-            self.last_sent = now;
         }
         bytes
     }
@@ -87,13 +84,5 @@ impl<T> Connection<T> {
         self.acknowledged += bytes;
         let most = WINDOW_BYTES * if self.route.lane == Lane::Bulk { BULK_STRANDS } else { 1 };
         self.window = (self.window + bytes).min(2 * self.most_in_flight).min(most).max(self.window);
-    }
-
-    fn shrink_window_if_idle(&mut self, now: Duration) {
-        let halvings = (now - self.last_sent).div_duration_f64(IDLE + self.route.round_trip()) as u32;
-        if self.acknowledged == self.written && halvings > 0 {
-            self.window = self.window.unbounded_shr(halvings).max(FIRST_WINDOW_BYTES);
-            self.most_in_flight = 0;
-        }
     }
 }

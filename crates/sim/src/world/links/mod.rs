@@ -156,7 +156,7 @@ impl<T> Links<T> {
             ConnectionId(self.opened)
         });
         let connection = self.connections.entry(id).or_insert_with(|| Connection::new(route));
-        let has_room = connection.write(now, bytes, message);
+        let has_room = connection.write(bytes, message);
         self.fill_window(now, id, out);
         has_room
     }
@@ -173,7 +173,7 @@ impl<T> Links<T> {
     }
 
     fn fill_window(&mut self, now: Duration, id: ConnectionId, out: &mut Vec<Outcome<T>>) {
-        let mut bytes = self.connections.get_mut(&id).map_or(0, |connection| connection.send_allowed(now));
+        let mut bytes = self.connections.get_mut(&id).map_or(0, |connection| connection.send_allowed());
         while bytes > 0 {
             let segment = bytes.min(TURN_BYTES);
             bytes -= segment;

@@ -57,8 +57,8 @@ impl Bench {
 fn connections_share_a_link_equally_in_either_direction() {
     for routes in [[[0, 1], [0, 2]], [[1, 0], [2, 0]]] {
         let mut bench = Bench::new(Some(10), 0.0);
-        bench.send(routes[0], Lane::Batches, 5 * MB, 0);
-        bench.send(routes[1], Lane::Batches, 5 * MB, 1);
+        bench.send(routes[0], Lane::Votes, 5 * MB, 0);
+        bench.send(routes[1], Lane::Votes, 5 * MB, 1);
         bench.run_for(20);
         assert!(bench.arrived.iter().all(|(_, ms)| (8300..8700).contains(ms)), "{:?}", bench.arrived);
         assert_eq!(bench.arrived.len(), 2);
@@ -79,13 +79,15 @@ fn a_vote_waits_for_a_full_queue_but_not_for_another_lanes_backlog() {
 
 /// Windows of 10, 20, 40, 80, 160, 320 and 640 packets carry a megabyte in seven flights.
 #[test]
-fn a_connection_starts_slowly_and_does_so_again_after_a_rest() {
-    let mut bench = Bench::new(None, 0.0);
-    bench.send([0, 1], Lane::Batches, MB, 0);
-    bench.run_for(10);
-    bench.send([0, 1], Lane::Batches, MB, 1);
-    bench.run_for(10);
-    assert_eq!(bench.arrived, [(0, 325), (1, 10_325)]);
+fn a_connection_starts_slowly_unless_it_is_padded_and_keeps_its_window_while_idle() {
+    for (lane, first) in [(Lane::Votes, 325), (Lane::Batches, 75)] {
+        let mut bench = Bench::new(None, 0.0);
+        bench.send([0, 1], lane, MB, 0);
+        bench.run_for(10);
+        bench.send([0, 1], lane, MB, 1);
+        bench.run_for(10);
+        assert_eq!(bench.arrived, [(0, first), (1, 10_025)]);
+    }
 }
 
 #[test]

@@ -1,0 +1,57 @@
+//! Time for which a leader may be late before we complain: a token bucket of time.
+//!
+//! Lateness spends grace, and grace comes back far more slowly. So a hiccup costs a leader nothing, and no leader can
+//! be slow for long by drawing on it.
+
+use std::time::Duration;
+
+use keel_machine::Instant;
+
+/// Charged at the end of each spell of lateness, so that a leader who is often a little late soon has no grace left.
+const SPELL: Duration = Duration::from_millis(50);
+
+pub(super) struct Grace {
+    full: Duration,
+    /// Grace comes back at one part in this many of the time.
+    earned_one_in: u32,
+    left: Duration,
+    was_late: bool,
+    as_of: Instant,
+}
+
+impl Grace {
+    pub fn new(now: Instant, full: Duration, earned_one_in: u32) -> Self {
+        Self { full, earned_one_in, left: full, was_late: false, as_of: now }
+    }
+
+    /// Accounts for the time since the last call. The leader is this late now, and pays one part in `discount`.
+    pub fn spend(&mut self, now: Instant, lateness: Duration, discount: u32) {
+        let passed = now.since(std::mem::replace(&mut self.as_of, now));
+        let was_late = std::mem::replace(&mut self.was_late, !lateness.is_zero());
+        if !lateness.is_zero() {
+            self.left = self.left.saturating_sub(passed.min(lateness) / discount);
+        } else if was_late {
+            self.left = self.left.saturating_sub(SPELL / discount);
+        } else if self.left < self.full {
+            self.left = (self.left + passed / self.earned_one_in).min(self.full);
+        }
+    }
+
+    pub fn left(&self) -> Duration {
+        self.left
+    }
+
+    pub fn refill(&mut self) {
+        self.left = self.full;
+        self.was_late = false;
+    }
+
+    /// Extra grace does not come back once it is spent.
+    pub fn add_extra(&mut self, extra: Duration) {
+        self.left += extra;
+    }
+
+    pub fn take_back_extra(&mut self) {
+        self.left = self.left.min(self.full);
+    }
+}
