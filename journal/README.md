@@ -7,7 +7,9 @@ the day it was written, and [docs/benchmarks.md](../docs/benchmarks.md) has the 
 - [Our own agreement core](own-agreement-core.md): the engines that we weighed first
 - [Changing the view](changing-the-view.md): one message for every reason to move
 - [A leader must earn its place](a-leader-must-earn-its-place.md): holding a slow one to what the network costs
-- [Overload and pacing](overload-and-pacing.md): why honest leaders were deposed
+- [Overload and pacing](overload-and-pacing.md): why honest leaders were deposed (both superseded by the next)
+- [A leader on a full link](a-leader-on-a-full-link.md): witnesses, retries by id, and a window sized by delay
+- [Safety apart from liveness](safety-apart-from-liveness.md): what is in `pbft/`, and what is not
 
 **Members and keys**
 - [Seats and recovery](seats-and-recovery.md): new members, with a quorum or without
