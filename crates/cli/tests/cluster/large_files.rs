@@ -126,7 +126,8 @@ async fn a_transfer_that_is_cut_short_leaves_nothing_under_the_final_name() {
     let left = fs::File::options().write(true).open(partial().unwrap()).unwrap();
     left.write_all_at(b"damaged", 17 * MIB as u64).unwrap();
     eventually("the first download has let go", || left.try_lock().is_ok());
-    drop(left);
+    // A process that another test is just starting may have a copy of the file, so closing it would not unlock it.
+    left.unlock().unwrap();
     let (user, _) = connect(&cluster).await;
     download(&user).await.unwrap();
     assert!(moved(&user) < 16 * MIB);
