@@ -44,7 +44,7 @@ impl Checkpoints {
     }
 
     pub fn tick(&mut self, step: &mut Step, seats: &Seats) {
-        let updates = seats.iter().map(Seat::updates).sum();
+        let updates = seats.iter().map(Seat::weighed_updates).sum();
         if self.due.take_if(|due| *due <= step.instant() || self.updates + UPDATES <= updates).is_none() {
             return;
         }

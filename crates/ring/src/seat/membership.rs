@@ -75,7 +75,7 @@ fn in_small_saves(entry: &Entry) -> u64 {
 
 impl Seat {
     /// How many it has made final since the server started. A heavy update counts as several.
-    pub fn updates(&self) -> u64 {
+    pub fn weighed_updates(&self) -> u64 {
         self.membership.weighed_updates
     }
 
