@@ -19,14 +19,22 @@ use super::{Call, Operation, Output};
 /// No errand has this tag.
 pub const INTRODUCTION: Tag = Tag(0);
 
-/// When to repeat an introduction that has had no answer.
+/// When to repeat an introduction that has had no answer, or only its first.
 const RETRY: Duration = Duration::from_secs(2);
-/// When to repeat one that has. Its user may have had no right, and a server remembers only so many keys.
+/// Each further answer doubles the wait, up to this. The user may have had no right yet, as while founding a project,
+/// or may be only the first of several who share the connection.
 const REFRESH: Duration = Duration::from_secs(60);
 
 #[derive(Default)]
 pub(super) struct Introductions {
-    due: BTreeMap<(ServerId, RingId), Instant>,
+    next: BTreeMap<(ServerId, RingId), Next>,
+}
+
+#[derive(Default)]
+struct Next {
+    due: Instant,
+    /// The wait that followed the last answer.
+    spacing: Duration,
 }
 
 impl Introductions {
@@ -45,7 +53,7 @@ impl Introductions {
             Operation::Stock { key, .. } | Operation::Claim { key, .. } => key.project,
             Operation::Read { .. } | Operation::Recall { .. } | Operation::Fetch { .. } => return None,
         };
-        let due = self.due.entry((*server, ring)).or_default();
+        let due = &mut self.next.entry((*server, ring)).or_default().due;
         if now < *due {
             return None;
         }
@@ -58,13 +66,16 @@ impl Introductions {
 
     /// The answer is not verified, since it only decides when to ask this same server again.
     pub fn hear(&mut self, now: Instant, from: ServerId, reply: &Reply) {
-        if let Reply::Answer { answer, .. } = reply {
-            self.due.entry((from, answer.certificate.head.ring)).and_modify(|due| *due = now + REFRESH);
+        if let Reply::Answer { answer, .. } = reply
+            && let Some(next) = self.next.get_mut(&(from, answer.certificate.head.ring))
+        {
+            next.spacing = (next.spacing * 2).clamp(RETRY, REFRESH);
+            next.due = now + next.spacing;
         }
     }
 
     /// The server may have restarted.
     pub fn forget(&mut self, server: ServerId) {
-        self.due.retain(|(known, _), _| *known != server);
+        self.next.retain(|(known, _), _| *known != server);
     }
 }

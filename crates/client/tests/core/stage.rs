@@ -53,6 +53,10 @@ impl Stage {
         self.core.receive(self.now, from, self.tag, reply, &mut self.out);
     }
 
+    pub fn answer_introduction(&mut self, from: ServerId, reply: Reply) {
+        self.core.receive(self.now, from, INTRODUCTION, reply, &mut self.out);
+    }
+
     pub fn link(&mut self, server: ServerId, up: bool) {
         self.core.link(self.now, server, up, &mut self.out);
     }

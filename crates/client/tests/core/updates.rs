@@ -341,3 +341,24 @@ fn a_client_introduces_its_user_once_on_each_connection_that_carries_updates() {
     stage.link(LEADER, true);
     assert!(introduces_first(&mut stage));
 }
+
+#[test]
+fn an_introduction_is_soon_repeated_since_its_user_may_have_had_no_right_yet() {
+    let mut ring = Ring::new();
+    let mut stage = Stage::new(&ring, HOME, owner());
+    let answer = ring.save("a", b"").answer(&Query::Right(ring.project, owner().public()));
+    let introduced = [0, 1, 1, 2, 2].map(|seconds| {
+        stage.pass(Duration::from_secs(seconds));
+        stage.lone_save(&ring);
+        let introduced = stage.sent_in_all().iter().any(|(to, sent)| *to == LEADER && is_introduction(sent));
+        if introduced {
+            stage.answer_introduction(
+                LEADER,
+                Reply::Answer { answer: answer.clone(), freshness: None, slice: None },
+            );
+        }
+        stage.core.cancel(stage.tag);
+        introduced
+    });
+    assert_eq!(introduced, [true, false, true, false, true]);
+}
