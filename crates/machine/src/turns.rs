@@ -120,6 +120,10 @@ impl<Group: Copy + Ord, Sender: Copy + Ord, Item> GroupTurns<Group, Sender, Item
         self.groups.len()
     }
 
+    pub fn iter(&self) -> impl Iterator<Item = (&Group, &Turns<Sender, Item>)> {
+        self.groups.iter()
+    }
+
     /// What this group has waiting, if anything.
     pub fn group(&self, group: &Group) -> Option<&Turns<Sender, Item>> {
         self.groups.get(group)

@@ -1,17 +1,19 @@
 //! The valid requests that a member holds and has not yet seen certified.
 //!
 //! The leader takes them from a fair queue, so a flood delays only its own user. The pool is bounded, and when it is
-//! under pressure the users who hold most of it are turned away first.
+//! under pressure the users who hold most of it are turned away first. An owner can make any number of users, so the
+//! queue and its room are shared among [sponsors](KnownUser::sponsor) first.
 
 pub(crate) mod waiters;
 pub(crate) mod window;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use keel_machine::{Instant, Turns};
+use keel_machine::admission::KnownUser;
+use keel_machine::{GroupTurns, Instant};
 use keel_proof::limits::CLOCK_TOLERANCE;
 use keel_proof::{PublicKey, RequestKey, ServerId, Time};
-use keel_rules::{Rules, weight};
+use keel_rules::{ENTRY_WEIGHT, Rules, weight};
 use keel_wire::ring::Update;
 
 const POOL_BYTES: usize = 96 * 1024 * 1024;
@@ -26,13 +28,13 @@ const QUEUE: usize = 1024;
 /// A member guarantees at most this many requests of one account at a time.
 const GUARANTEED_EACH: usize = 2;
 
-/// Requests that can only be refused, beyond those that are guaranteed.
-const STRANGERS: usize = 128;
+/// The weight of requests that can only be refused, beyond those that are guaranteed.
+const STRANGERS_WEIGHT: usize = 128 * ENTRY_WEIGHT;
 
 /// Whose share of the ring a request uses.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Account {
-    User(PublicKey),
+    User(KnownUser),
     /// All who have no rights here and whose requests change nothing. Keys are free, so they have one share together.
     Strangers,
 }
@@ -64,17 +66,26 @@ pub(crate) struct Pending {
 pub(crate) struct Pool {
     requests: BTreeMap<RequestKey, Pending>,
     bytes: usize,
-    strangers: usize,
+    strangers_weight: usize,
     /// The weight that each member has guaranteed, and how many guaranteed requests each account has.
     guaranteed_by: BTreeMap<ServerId, usize>,
     guaranteed_to: BTreeMap<Account, usize>,
     /// What waits to be proposed, if we lead. A guaranteed request is in both queues.
-    queue: Turns<Account, RequestKey>,
+    queue: GroupTurns<Account, Account, RequestKey>,
     urgent: VecDeque<RequestKey>,
     /// The requests that we hold as their witness, and when to forward each unless it is proposed.
     held: BTreeSet<(Instant, RequestKey)>,
     /// The requests that we are about to name to the leader, in one message.
     pub unannounced: Vec<RequestKey>,
+}
+
+impl Account {
+    fn group(self) -> Self {
+        match self {
+            Self::User(user) => Self::User(KnownUser::alone(user.sponsor)),
+            Self::Strangers => self,
+        }
+    }
 }
 
 impl Pending {
@@ -102,17 +113,31 @@ impl Pool {
         self.requests.keys().copied().collect()
     }
 
-    /// A quarter of the pool is kept for guaranteed requests.
+    /// A full queue still has room for a user who holds little of it, and beyond that for a group that holds little.
+    /// An eighth of the pool is kept for guaranteed requests.
     pub fn has_room(&self, account: &Account, class: Class) -> bool {
         if class == Class::Guaranteed {
             return self.bytes < POOL_BYTES;
         }
         if *account == Account::Strangers {
-            return self.strangers < STRANGERS && self.bytes < POOL_BYTES / 2;
+            return self.strangers_weight < STRANGERS_WEIGHT && self.bytes < POOL_BYTES / 2;
         }
-        let share = QUEUE / (2 * self.queue.senders().max(1));
-        let within_share = self.queue.len() < 2 * QUEUE && self.queue.len_of(account) <= share;
-        (self.queue.len() < QUEUE || within_share) && self.bytes < POOL_BYTES * 3 / 4
+        let (queued, group_share) = (self.queue.len(), QUEUE / (2 * self.queue.groups().max(1)));
+        let group = self.queue.group(&account.group());
+        let is_light_user = group.is_none_or(|group| group.len_of(account) <= group_share / group.senders());
+        let is_light_group = group.is_none_or(|group| group.len() <= group_share);
+        (queued < QUEUE || is_light_user && queued < 2 * QUEUE) && self.bytes < POOL_BYTES * 3 / 4
+            || is_light_group && queued < 3 * QUEUE && self.bytes < POOL_BYTES * 7 / 8
+    }
+
+    /// The account of a user of whom we know only the key. It has its sponsor only if the user has something queued.
+    pub fn account_of_author(&self, author: PublicKey) -> Account {
+        let under = |sponsor| Account::User(KnownUser { key: author, sponsor });
+        let queued = self.queue.iter().find_map(|(group, users)| match group {
+            Account::User(group) => Some(under(group.sponsor)).filter(|account| users.len_of(account) > 0),
+            Account::Strangers => None,
+        });
+        queued.unwrap_or(under(author))
     }
 
     pub fn insert(&mut self, request: RequestKey, update: Update, account: Account) {
@@ -128,14 +153,14 @@ impl Pool {
             is_queued: false,
         };
         self.bytes += pending.bytes();
-        self.strangers += usize::from(account == Account::Strangers);
+        self.strangers_weight += if account == Account::Strangers { weight } else { 0 };
         self.requests.insert(request, pending);
     }
 
     pub fn remove(&mut self, request: &RequestKey) {
         let Some(pending) = self.requests.remove(request) else { return };
         self.bytes -= pending.bytes();
-        self.strangers -= usize::from(pending.account == Account::Strangers);
+        self.strangers_weight -= if pending.account == Account::Strangers { pending.weight } else { 0 };
         if let Some(guarantor) = pending.guarantor {
             subtract(&mut self.guaranteed_by, guarantor, pending.weight);
             subtract(&mut self.guaranteed_to, pending.account, 1);
@@ -160,7 +185,7 @@ impl Pool {
         }
         self.guaranteed_by.clear();
         self.guaranteed_to.clear();
-        self.queue = Turns::default();
+        self.queue = GroupTurns::default();
         self.urgent.clear();
         self.held.clear();
         self.unannounced.clear();
@@ -205,7 +230,7 @@ impl Pool {
     pub fn enqueue(&mut self, request: RequestKey) {
         let pending = self.requests.get_mut(&request).expect("only a pooled request is queued");
         pending.is_queued = true;
-        self.queue.push_costing(pending.account, request, pending.weight);
+        self.queue.push_costing(pending.account.group(), pending.account, request, pending.weight);
     }
 
     pub fn dequeue(&mut self) -> Option<RequestKey> {
@@ -248,5 +273,64 @@ fn subtract<Key: Ord>(totals: &mut BTreeMap<Key, usize>, key: Key, amount: usize
     let total = totals.remove(&key).unwrap_or(amount) - amount;
     if total > 0 {
         totals.insert(key, total);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use keel_proof::{Blob, ClusterId, Condition, Entry, Hash, Key, Op, ProjectId, Request, SecretKey};
+
+    use super::*;
+
+    fn user(key: u32, sponsor: u8) -> Account {
+        Account::User(KnownUser {
+            key: PublicKey(Hash::of("user", &key).0),
+            sponsor: PublicKey([sponsor; 32]),
+        })
+    }
+
+    /// The pool checks no signature, so all requests carry the same.
+    fn update(op: Op) -> Update {
+        let (signer, key) = (SecretKey::from_seed([1; 32]), Key::new(ProjectId(1), "a"));
+        let (cluster, author) = (ClusterId::default(), signer.public());
+        let signed = Request { cluster, author, expires: Time(0), nonce: 0, key, op }.sign(&signer);
+        Update { entry: Entry { signed, receipts: Vec::new() }, content: Blob::default() }
+    }
+
+    /// Queues the update under a new nonce, if there is room.
+    fn submit(pool: &mut Pool, update: &mut Update, account: Account) -> Option<RequestKey> {
+        update.entry.signed.request.nonce += 1;
+        let request = update.entry.signed.request.request_key();
+        pool.has_room(&account, Class::BestEffort).then(|| {
+            pool.insert(request, update.clone(), account);
+            pool.enqueue(request);
+            request
+        })
+    }
+
+    #[test]
+    fn a_flood_under_many_keys_of_one_sponsor_neither_shuts_out_nor_delays_another_user() {
+        let (mut pool, mut delete) = (Pool::default(), update(Op::Delete { condition: Condition::Always }));
+        (1..10_000).for_each(|guest| _ = submit(&mut pool, &mut delete, user(guest, 1)));
+        let request = submit(&mut pool, &mut delete, user(0, 2)).unwrap();
+        assert!((0..2).any(|_| pool.dequeue() == Some(request)));
+    }
+
+    #[test]
+    fn a_flood_under_one_key_neither_shuts_out_nor_delays_a_user_of_the_same_sponsor() {
+        let (mut pool, mut delete) = (Pool::default(), update(Op::Delete { condition: Condition::Always }));
+        while submit(&mut pool, &mut delete, user(1, 1)).is_some() {}
+        let request = submit(&mut pool, &mut delete, user(0, 1)).unwrap();
+        assert!((0..2).any(|_| pool.dequeue() == Some(request)));
+    }
+
+    #[test]
+    fn strangers_have_room_for_fewer_costly_requests_than_cheap_ones() {
+        let grants = vec![(PublicKey([1; 32]), None); 100];
+        let [cheap, costly] = [Op::Delete { condition: Condition::Always }, Op::Share { grants }].map(|op| {
+            let (mut pool, mut update) = (Pool::default(), update(op));
+            std::iter::from_fn(|| submit(&mut pool, &mut update, Account::Strangers)).count()
+        });
+        assert!(cheap > 100 && costly < 10, "{cheap} and {costly}");
     }
 }

@@ -4,6 +4,7 @@
 //! queue if we lead, and otherwise on its way to the leader (see `forward`).
 
 use keel_machine::Link;
+use keel_machine::admission::KnownUser;
 use keel_proof::limits::{CLOCK_TOLERANCE, REQUEST_LIFETIME};
 use keel_proof::{Entry, Hash, Invalid, PublicKey, Request, RequestKey, Right, ServerId};
 use keel_wire::reply::{Declined, Reply};
@@ -48,7 +49,8 @@ impl Seat {
     ) {
         if self.wait(step, request, Waiter { link, asker, early: false }) && self.pool.get(&request).is_none()
         {
-            let has_room = self.has_room(step, &Account::User(author), Source::Client(Intent::Order));
+            let account = self.pool.account_of_author(author);
+            let has_room = self.has_room(step, &account, Source::Client(Intent::Order));
             step.reply(
                 link,
                 asker.tag,
@@ -178,11 +180,14 @@ impl Seat {
     /// of its own for as long as it would change something, so that no flood of useless requests can crowd it out.
     fn account_of(&self, step: &Step, entry: &Entry) -> Account {
         let (Request { author, key, .. }, last) = (&entry.signed.request, self.chain.last());
-        let has_a_share =
-            last.state.right(key.project, author).is_ok_and(|right| right >= Some(Right::Write))
-                || self.pbft.committee().members.iter().any(|member| member.identity == *author)
-                || self.rules(step).has_effect(&last.head, &last.state, entry, step.now.time);
-        if has_a_share { Account::User(*author) } else { Account::Strangers }
+        if last.state.right(key.project, author).is_ok_and(|right| right >= Some(Right::Write))
+            && let Ok(writer) = KnownUser::in_project(&last.state, key.project, *author)
+        {
+            return Account::User(writer);
+        }
+        let has_a_share = self.pbft.committee().members.iter().any(|member| member.identity == *author)
+            || self.rules(step).has_effect(&last.head, &last.state, entry, step.now.time);
+        if has_a_share { Account::User(KnownUser::alone(*author)) } else { Account::Strangers }
     }
 
     pub(super) fn tick_intake(&mut self, step: &mut Step) {
