@@ -39,12 +39,17 @@ impl<Sender: Copy + Ord, Item> Turns<Sender, Item> {
     }
 
     pub fn pop(&mut self) -> Option<(Sender, Item)> {
-        let ((finish, _), sender) = self.order.pop_first()?;
+        self.pop_from(|_| true)
+    }
+
+    /// Passes over the other senders, who keep their places.
+    fn pop_from(&mut self, is_eligible: impl Fn(&Sender) -> bool) -> Option<(Sender, Item)> {
+        let ((finish, _), sender) = self.order.extract_if(.., |_, sender| is_eligible(sender)).next()?;
         let Entry::Occupied(mut line) = self.lines.entry(sender) else {
             unreachable!("only a sender that has a line is scheduled")
         };
         let (item, _) = line.get_mut().pop_front().expect("no line is empty");
-        self.clock = finish;
+        self.clock = self.clock.max(finish);
         match line.get().front() {
             Some(&(_, cost)) => self.schedule(sender, cost),
             None => drop(line.remove()),
@@ -98,7 +103,12 @@ impl<Group: Copy + Ord, Sender: Copy + Ord, Item> GroupTurns<Group, Sender, Item
     }
 
     pub fn pop(&mut self) -> Option<(Sender, Item)> {
-        let (group, ()) = self.order.pop()?;
+        self.pop_from(|_| true)
+    }
+
+    /// Passes over the other groups, which keep their places.
+    pub fn pop_from(&mut self, is_eligible: impl Fn(&Group) -> bool) -> Option<(Sender, Item)> {
+        let (group, ()) = self.order.pop_from(is_eligible)?;
         let senders = self.groups.get_mut(&group).expect("only a group that has items has a turn");
         let next = senders.pop();
         if senders.is_empty() {

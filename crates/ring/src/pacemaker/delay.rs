@@ -52,6 +52,11 @@ impl MeasuredDelay {
         }
     }
 
+    /// What our own lag adds to a save.
+    pub fn own_lag_on_a_save(&self, now: Instant) -> Duration {
+        self.own.lately(now) * 2
+    }
+
     /// What the delay may add to a save, which takes two votes and two round trips.
     pub fn on_a_save(&self, now: Instant, committee: &Committee) -> Duration {
         let heard = committee.servers().filter_map(|server| self.paths.get(&server));

@@ -225,6 +225,13 @@ impl Pacemaker {
         }
     }
 
+    /// For the window of heavy users. When this server lags, the heavy users of all its rings are the likely cause. To
+    /// allow for the delay would then add to it, so they get only the configured time.
+    pub fn path_for_heavy_users(&self, ctx: &Ctx, path: Path) -> Path {
+        let is_lagging = ctx.delay.own_lag_on_a_save(ctx.now) > QUEUEING / 2;
+        if is_lagging { Path { expected: self.save_time(ctx), ..path } } else { path }
+    }
+
     pub fn peers(&self) -> &Peers {
         &self.peers
     }

@@ -25,6 +25,9 @@ const OVERHEAD_BYTES: usize = 2048;
 /// queue would add waiting and no throughput.
 const QUEUE: usize = 1024;
 
+/// A sponsor's users are *heavy* while they have this much weight in the pool, queued or in flight.
+const HEAVY: usize = 256 * ENTRY_WEIGHT;
+
 /// A member guarantees at most this many requests of one account at a time.
 const GUARANTEED_EACH: usize = 2;
 
@@ -66,7 +69,8 @@ pub(crate) struct Pending {
 pub(crate) struct Pool {
     requests: BTreeMap<RequestKey, Pending>,
     bytes: usize,
-    strangers_weight: usize,
+    /// By [group](Account::group).
+    weights: BTreeMap<Account, usize>,
     /// The weight that each member has guaranteed, and how many guaranteed requests each account has.
     guaranteed_by: BTreeMap<ServerId, usize>,
     guaranteed_to: BTreeMap<Account, usize>,
@@ -120,7 +124,7 @@ impl Pool {
             return self.bytes < POOL_BYTES;
         }
         if *account == Account::Strangers {
-            return self.strangers_weight < STRANGERS_WEIGHT && self.bytes < POOL_BYTES / 2;
+            return self.weight_of_group(account) < STRANGERS_WEIGHT && self.bytes < POOL_BYTES / 2;
         }
         let (queued, group_share) = (self.queue.len(), QUEUE / (2 * self.queue.groups().max(1)));
         let group = self.queue.group(&account.group());
@@ -153,14 +157,14 @@ impl Pool {
             is_queued: false,
         };
         self.bytes += pending.bytes();
-        self.strangers_weight += if account == Account::Strangers { weight } else { 0 };
+        *self.weights.entry(account.group()).or_default() += weight;
         self.requests.insert(request, pending);
     }
 
     pub fn remove(&mut self, request: &RequestKey) {
         let Some(pending) = self.requests.remove(request) else { return };
         self.bytes -= pending.bytes();
-        self.strangers_weight -= if pending.account == Account::Strangers { pending.weight } else { 0 };
+        subtract(&mut self.weights, pending.account.group(), pending.weight);
         if let Some(guarantor) = pending.guarantor {
             subtract(&mut self.guaranteed_by, guarantor, pending.weight);
             subtract(&mut self.guaranteed_to, pending.account, 1);
@@ -233,9 +237,12 @@ impl Pool {
         self.queue.push_costing(pending.account.group(), pending.account, request, pending.weight);
     }
 
-    pub fn dequeue(&mut self) -> Option<RequestKey> {
+    pub fn dequeue(&mut self, with_heavy: bool) -> Option<RequestKey> {
+        let is_eligible =
+            |group: &Account| with_heavy || self.weights.get(group).is_none_or(|weight| *weight < HEAVY);
         loop {
-            let request = self.urgent.pop_front().or_else(|| self.queue.pop().map(|(_, request)| request))?;
+            let in_turn = || self.queue.pop_from(is_eligible).map(|(_, request)| request);
+            let request = self.urgent.pop_front().or_else(in_turn)?;
             if self.requests.get_mut(&request).is_some_and(|pending| std::mem::take(&mut pending.is_queued)) {
                 return Some(request);
             }
@@ -244,6 +251,18 @@ impl Pool {
 
     pub fn any_queued(&self) -> bool {
         !self.queue.is_empty()
+    }
+
+    pub fn any_light_queued(&self) -> bool {
+        self.queue.iter().any(|(group, _)| !self.is_heavy(group))
+    }
+
+    pub fn is_heavy(&self, account: &Account) -> bool {
+        self.weight_of_group(account) >= HEAVY
+    }
+
+    fn weight_of_group(&self, account: &Account) -> usize {
+        self.weights.get(&account.group()).copied().unwrap_or(0)
     }
 
     pub fn any_urgent(&self) -> bool {
@@ -313,7 +332,7 @@ mod tests {
         let (mut pool, mut delete) = (Pool::default(), update(Op::Delete { condition: Condition::Always }));
         (1..10_000).for_each(|guest| _ = submit(&mut pool, &mut delete, user(guest, 1)));
         let request = submit(&mut pool, &mut delete, user(0, 2)).unwrap();
-        assert!((0..2).any(|_| pool.dequeue() == Some(request)));
+        assert!((0..2).any(|_| pool.dequeue(true) == Some(request)));
     }
 
     #[test]
@@ -321,7 +340,7 @@ mod tests {
         let (mut pool, mut delete) = (Pool::default(), update(Op::Delete { condition: Condition::Always }));
         while submit(&mut pool, &mut delete, user(1, 1)).is_some() {}
         let request = submit(&mut pool, &mut delete, user(0, 1)).unwrap();
-        assert!((0..2).any(|_| pool.dequeue() == Some(request)));
+        assert!((0..2).any(|_| pool.dequeue(true) == Some(request)));
     }
 
     #[test]
@@ -332,5 +351,16 @@ mod tests {
             std::iter::from_fn(|| submit(&mut pool, &mut update, Account::Strangers)).count()
         });
         assert!(cheap > 100 && costly < 10, "{cheap} and {costly}");
+    }
+
+    #[test]
+    fn a_light_user_goes_on_while_heavy_users_wait() {
+        let (mut pool, mut delete) = (Pool::default(), update(Op::Delete { condition: Condition::Always }));
+        (1..300).for_each(|guest| _ = submit(&mut pool, &mut delete, user(guest, 1)));
+        (1..290).for_each(|_| _ = pool.dequeue(true));
+        assert!(!pool.any_light_queued());
+        let request = submit(&mut pool, &mut delete, user(0, 2));
+        assert_eq!([pool.dequeue(false), pool.dequeue(false)], [request, None]);
+        assert!(pool.dequeue(true).is_some());
     }
 }

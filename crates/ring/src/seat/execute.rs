@@ -17,8 +17,9 @@ use crate::blocks::orphans::{Origin, Orphan};
 use crate::record::SeatRecord;
 use crate::step::Step;
 
-/// Catching up stops after this many entries and blocks, to let the server's other rings run.
-const WORK_PER_POLL: usize = 256;
+/// A seat stops executing after this many entries and blocks. All of a server's seats may have blocks waiting, and
+/// every vote waits for a poll of them all.
+const WORK_PER_POLL: usize = 32;
 
 /// Bounds the memory that a leader can fill with blocks that never become final, whether it proposes
 /// them or has them fetched.

@@ -33,19 +33,31 @@ pub(super) struct Lead {
     spacing: Duration,
     next_heartbeat: Instant,
     window: Window,
+    /// The requests of [heavy](crate::pool::Pool::is_heavy) users need room in this as well. It closes first when processors are short,
+    /// and so leaves `window` open for everyone else.
+    heavy_window: Window,
     path: Path,
     busy_until: Instant,
+}
+
+/// The weight of a block's requests, or the room for them.
+#[derive(Default)]
+struct Weights {
+    all: usize,
+    heavy: usize,
 }
 
 impl Seat {
     pub(super) fn take_the_lead(&mut self, step: &Step, view: View, base: Tip) {
         let is_first_view = view == self.pbft.committee().first_view;
+        let size = if is_first_view { window::FIRST } else { window::FIRST_AFTER_A_FAILURE };
         self.lead = Some(Lead {
             tip: base,
             last_proposal: None,
             spacing: Duration::ZERO,
             next_heartbeat: step.instant(),
-            window: Window::new(if is_first_view { window::FIRST } else { window::FIRST_AFTER_A_FAILURE }),
+            window: Window::new(size),
+            heavy_window: Window::new(size),
             path: self.pacemaker.path(&self.pacemaker_ctx(step)),
             busy_until: Instant::default(),
         });
@@ -53,8 +65,10 @@ impl Seat {
 
     pub(super) fn on_proposals_certified(&mut self, step: &Step, height: Height) {
         if let Some(mut lead) = self.lead.take() {
-            lead.path = self.pacemaker.path(&self.pacemaker_ctx(step));
-            lead.window.on_certified(step.instant(), height, lead.path);
+            let (now, ctx) = (step.instant(), self.pacemaker_ctx(step));
+            lead.path = self.pacemaker.path(&ctx);
+            lead.window.on_certified(now, height, lead.path);
+            lead.heavy_window.on_certified(now, height, self.pacemaker.path_for_heavy_users(&ctx, lead.path));
             self.lead = Some(lead);
         }
     }
@@ -72,7 +86,9 @@ impl Seat {
             return None;
         }
         let Some(last) = lead.last_proposal else { return Some(Instant::default()) };
-        if self.pool.any_queued() && lead.window.room() > 0 || self.pool.any_urgent() {
+        let any_ready =
+            self.pool.any_queued() && lead.heavy_window.room() > 0 || self.pool.any_light_queued();
+        if any_ready && lead.window.room() > 0 || self.pool.any_urgent() {
             return Some(last + lead.spacing);
         }
         let late = lead.window.late_from(lead.path.expected).map(|late| late.max(last + LATE_SPACING));
@@ -97,7 +113,7 @@ impl Seat {
     fn propose_block(&mut self, step: &mut Step) -> Result<(), MissingNode> {
         let view = self.pbft.view();
         let lead = self.lead.as_ref().expect("only a leader proposes");
-        let (tip, room) = (lead.tip, lead.window.room());
+        let (tip, room) = (lead.tip, Weights { all: lead.window.room(), heavy: lead.heavy_window.room() });
         let parent = self.chain.executed(&tip.hash).expect("a leader holds its tip");
         let mut draft =
             self.rules(step).draft(&parent.head, &parent.state, view, step.now.time.max(parent.head.time));
@@ -111,7 +127,8 @@ impl Seat {
             lead.last_proposal = Some(step.instant());
             lead.next_heartbeat = step.instant() + until_heartbeat(step.now.time);
             lead.spacing = step.pace.block_spacing();
-            lead.window.on_proposed(step.instant(), tip.height, weight);
+            lead.window.on_proposed(step.instant(), tip.height, weight.all);
+            lead.heavy_window.on_proposed(step.instant(), tip.height, weight.heavy);
         }
         self.pbft.note_proposal(tip);
         self.hold(step, tip.hash, parcel, executed, false);
@@ -120,15 +137,18 @@ impl Seat {
 
     /// Executes waiting requests into the draft, and returns their content and weight. Those that a member
     /// is timing us on need no room in flight, since there are few of them.
-    fn fill(&mut self, draft: &mut Draft, room: usize) -> Result<(Vec<Blob>, usize), MissingNode> {
-        let (mut contents, mut weight) = (Vec::new(), 0);
+    fn fill(&mut self, draft: &mut Draft, room: Weights) -> Result<(Vec<Blob>, Weights), MissingNode> {
+        let (mut contents, mut weight) = (Vec::new(), Weights::default());
         while !draft.is_closed()
-            && weight < BLOCK_WEIGHT
-            && (weight < room || self.pool.any_urgent())
-            && let Some(request) = self.pool.dequeue()
+            && weight.all < BLOCK_WEIGHT
+            && (weight.all < room.all || self.pool.any_urgent())
+            && let Some(request) = self.pool.dequeue(weight.heavy < room.heavy)
         {
             let pending = self.pool.get(&request).expect("only a pooled request is dequeued");
-            weight += pending.weight;
+            weight.all += pending.weight;
+            if self.pool.is_heavy(&pending.account) {
+                weight.heavy += pending.weight;
+            }
             match draft.push(pending.update.entry.clone()) {
                 Ok(outcome) if outcome.is_applied() => contents.push(pending.update.content.clone()),
                 Ok(_) => contents.push(Blob::default()),
