@@ -76,12 +76,68 @@ Our wrong guesses:
 - The allowance for new connections first covered any message. Once requests had a price, a stranger who reconnected could have kept it in
   debt, and held up every user's introduction. Now it covers only cheap messages.
 
+## What a review found
+
+The runs below used eight sites, `quiet.toml`'s load and release builds, on one machine of 32 cores that others were using. Each
+ran once. Figures are the median and the p99 excess of small saves, in ms.
+
+### One owner, a thousand keys
+
+An owner can give rights to any number of keys, and each key was an account. With 1,000 of them (`flood-by-guests.toml`) one user
+had a thousand turns for each of another's. The p99 was 4,206 ms, and 20 leaders were replaced in 36 s. Five keys were enough to fill
+the budget for arriving frames.
+
+| option | why not, or why |
+|---|---|
+| Charge everything to the project's founder | One user who floods would delay the whole team. |
+| Charge by project | An enrolled user can found any number of projects. |
+| Share among founders, and then among each one's users | Chosen. Only administrators can make a founder. A ring notes each project's founder. |
+
+The code is `Account::group` and `GroupTurns`. With them at the door alone, 1 leader was replaced, but the worst 5 s still had a p99 of 4,015 ms,
+since a leader's queue was shared by key as well. Connections are grouped only when three quarters of the places are taken, because
+an honest project may have thousands of readers.
+
+### A flood of valid saves in every ring
+
+A leader's window allows for the delay that its members measure. When one user keeps all of a server's rings busy, that delay is the
+windows' own doing, so they and the delay grew together. A poll also executed up to 256 entries for each seat before any vote was read.
+
+| change | median | p99 | leaders replaced |
+|---|---|---|---|
+| none | 338 | 2,455 | 13 |
+| allow for no delay, and execute 32 entries a poll | 122 | 2,410 | 0 |
+| a second window for heavy users, and 32 entries a poll | 91 | 247 | 0 |
+
+With no allowance, the window of a leader that lagged behind its other rings appeared to close on everyone. So heavy users, whose
+sponsor has 2 MiB of weight in the pool, need room in a second window (`ring/src/seat/propose.rs`). That one allows for no delay
+while the server itself lags. We first called a user heavy by the length of its queue, but an open window keeps that short. One ring
+at 10,000 honest saves a second had a p99 excess of 28 ms without the change, and 31 ms with it.
+
+### Memory
+
+- Recent blocks and unstored updates were bounded ring by ring, and one user can keep every ring busy. Now they are bounded for the
+  server. Secondaries set to 100 MB then peaked at 72 MB under `saves`, 75 under `shares` and 60 under `large_saves`.
+- A label of metadata may take 10 bytes on the wire and 100 in memory. Under `labels` those secondaries reached 172 MB, and primaries 891.
+  A label now counts in a request's weight.
+
+### Harm to honest peers
+
+These came from reading the code, and each has a test.
+
+- A server forgot a connection's user once 32,000 other keys had been recognised, which a user's flood of handshakes can arrange.
+- Introductions were paid from the newcomers' allowance, so 12,000 users would have waited about 6 s after a restart.
+- A founder introduces itself before it has a right, and stayed a stranger for 60 s.
+- Connections that read nothing could spend all the memory for replies, and stop every download.
+- Two frames could each hold the overdraft that the other waited for.
+
 ## What this does not solve
 
-- A user with the right to write, or a primary that forwards, can still fill a ring with valid requests. What others then wait is up
-  to the leader's window, and not to admission. A user's flood of empty saves gave 379 and 766 ms in the last of the runs above.
+- A user who floods makes all its sponsor's users heavy. They share the second window fairly, but it may be small.
+- A leader that resigns just as it is found late is banned for 3 s at first, and not 55. `costly-leader.toml`'s came back after 3 s and 6 s.
 - Every listed server may fetch every project. A secondary follows a ring on demand, so any secondary may need any ring. Refusing
   primaries outside a ring would hide nothing while that is so. The documents now say this. The table only stops a primary from
   following a ring as a secondary does.
-- An owner can give rights to many keys, and each key is an account.
+- A frame is decoded before its size is checked against the table, and may take about eight times its size in memory. One server's
+  frames of 8 MiB can so take a small secondary past its setting.
+- Reads that wait for a round or a head share 16,384 places in each ring, whoever sent them.
 - Budgets for frames are for each server, so many dishonest servers together can pass a small secondary's memory setting.

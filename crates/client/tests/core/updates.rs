@@ -349,7 +349,7 @@ fn an_introduction_is_soon_repeated_since_its_user_may_have_had_no_right_yet() {
     let answer = ring.save("a", b"").answer(&Query::Right(ring.project, owner().public()));
     let introduced = [0, 1, 1, 2, 2].map(|seconds| {
         stage.pass(Duration::from_secs(seconds));
-        stage.lone_save(&ring);
+        stage.save(&ring);
         let introduced = stage.sent_in_all().iter().any(|(to, sent)| *to == LEADER && is_introduction(sent));
         if introduced {
             stage.answer_introduction(

@@ -93,7 +93,7 @@ mod tests {
             let target = crates.join(&caught_by.package).join(folder);
             let tests = module.map_or(target.clone(), |module| target.join(module.replace("::", "/")));
             // A module of tests may lie within its parent's file.
-            let files = tests.ancestors().take(2).map(|module| module.with_extension("rs"));
+            let files = tests.ancestors().take(2).flat_map(|it| [it.with_extension("rs"), it.join("mod.rs")]);
             let heading = format!("fn {}(", function.unwrap_or(&caught_by.name));
             let found =
                 files.flat_map(fs::read_to_string).next().is_some_and(|tests| tests.contains(&heading));
