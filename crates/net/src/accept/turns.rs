@@ -129,4 +129,10 @@ mod tests {
     async fn short_steps_under_many_keys_of_one_sponsor_add_up() {
         assert!((1..=2000).contains(&steps_beside_a_vote(0..5000, LONG_STEP / 2).await));
     }
+
+    #[test]
+    fn a_group_gives_way_after_each_quantum_however_short_its_steps() {
+        let (_, group) = Turns::default().of(Account::Strangers, false);
+        assert_eq!((0..1000).filter(|_| group.charge(GROUP_QUANTUM / 100)).count(), 10);
+    }
 }
