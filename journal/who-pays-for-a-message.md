@@ -110,15 +110,15 @@ windows' own doing, so they and the delay grew together. A poll also executed up
 
 With no allowance, the window of a leader that lagged behind its other rings appeared to close on everyone. So heavy users, whose
 sponsor has 2 MiB of weight in the pool, need room in a second window (`ring/src/seat/propose.rs`). That one allows for no delay
-while the server itself lags. We first called a user heavy by the length of its queue, but an open window keeps that short. One ring
-at 10,000 honest saves a second had a p99 excess of 28 ms without the change, and 31 ms with it.
+while the server itself lags. We first called a user heavy by the length of its queue, but an open window keeps that short. The same flood
+under 1,000 keys gave 105 and 286 ms. One ring at 10,000 honest saves a second had a p99 excess of 28 ms without the change, and 31 ms with it.
 
 ### Memory
 
 - Recent blocks and unstored updates were bounded ring by ring, and one user can keep every ring busy. Now they are bounded for the
   server. Secondaries set to 100 MB then peaked at 72 MB under `saves`, 75 under `shares` and 60 under `large_saves`.
 - A label of metadata may take 10 bytes on the wire and 100 in memory. Under `labels` those secondaries reached 172 MB, and primaries 891.
-  A label now counts in a request's weight.
+  A label now counts in a request's weight, and checkpoints go by weight. A later run, on a busier machine, gave 66 and 468 MB.
 
 ### Harm to honest peers
 
@@ -132,6 +132,8 @@ These came from reading the code, and each has a test.
 
 ## What this does not solve
 
+- Members pass each uploaded chunk on, so 20 MB/s of `uploads` to each of eight primaries made them send 972 MB/s together. On a crowded
+  machine that gave 177 and 1,308 ms. Relays are not shared among sponsors, and do not slow down for votes.
 - A user who floods makes all its sponsor's users heavy. They share the second window fairly, but it may be small.
 - A leader that resigns just as it is found late is banned for 3 s at first, and not 55. `costly-leader.toml`'s came back after 3 s and 6 s.
 - Every listed server may fetch every project. A secondary follows a ring on demand, so any secondary may need any ring. Refusing
