@@ -225,7 +225,7 @@ fn busy_is_retried_and_does_not_stop_the_clock() {
     stage.sent();
     stage.reply(LEADER, Reply::Declined(Declined::Busy));
     assert_eq!(stage.told(&prepared), Sent::default());
-    let mut others_told = Vec::new();
+    let (mut others_told, mut rounds) = (Vec::new(), 0);
     while !others_told.contains(&20) {
         assert!(stage.now.instant.0 < Duration::from_secs(2));
         stage.wait();
@@ -233,7 +233,9 @@ fn busy_is_retried_and_does_not_stop_the_clock() {
         assert!(sent.offers.contains(&0) && !sent.submits.contains(&0), "{sent:?}");
         others_told.extend(sent.submits);
         stage.reply(LEADER, Reply::Declined(Declined::Busy));
+        rounds += 1;
     }
+    assert!((3..6).contains(&rounds), "two retries, and a few offers between them: {rounds}");
     assert!(
         matches!(stage.wait_for_the_end(), Error::Unknown { request, .. } if request == prepared.ticket())
     );

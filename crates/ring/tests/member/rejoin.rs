@@ -129,10 +129,12 @@ fn is_block(record: &[u8]) -> bool {
 #[test]
 fn r3_a_member_without_its_log_signs_nothing_and_asks_for_a_new_epoch() {
     let mut stage = Stage::new(3);
+    assert!(stage.says_it_is_fit());
     stage.log.clear();
     stage.restart();
     stage.answer_the_roll();
     let [a] = stage.chain(0);
     stage.propose(0, &a);
     assert!(!stage.prepared(0, &a) && stage.attestation().is_none() && stage.noticed(ASKED));
+    assert!(!stage.says_it_is_fit(), "or the others would count on its vote, and ask it to lead");
 }

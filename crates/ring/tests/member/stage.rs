@@ -326,6 +326,15 @@ impl Stage {
         self.handle(Input::Message(client, Message::Ring(message)));
     }
 
+    /// Waits for the member's next pulses.
+    pub fn says_it_is_fit(&mut self) -> bool {
+        let before = self.actions.len();
+        self.run_for(MOMENT);
+        self.actions[before..].iter().any(|action| {
+            matches!(action, Action::Send(_, Message::Ring(ToRing::Pulse(rings, _))) if rings[0].fit)
+        })
+    }
+
     /// What the member tells a fresh read, if anything.
     pub fn attestation(&mut self) -> Option<Attestation> {
         let before = self.actions.len();

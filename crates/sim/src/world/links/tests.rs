@@ -65,6 +65,19 @@ fn connections_share_a_link_equally_in_either_direction() {
     }
 }
 
+/// With no slow start, the connection that sends first gets a small lead.
+#[test]
+fn padded_connections_share_a_link_within_2_percent() {
+    for routes in [[[0, 1], [0, 2]], [[1, 0], [2, 0]]] {
+        let mut bench = Bench::new(Some(10), 0.0);
+        bench.send(routes[0], Lane::Batches, 5 * MB, 0);
+        bench.send(routes[1], Lane::Batches, 5 * MB, 1);
+        bench.run_for(20);
+        let [(_, first), (_, last)] = bench.arrived[..] else { panic!("{:?}", bench.arrived) };
+        assert!((8300..8700).contains(&last) && last - first < last / 50, "{:?}", bench.arrived);
+    }
+}
+
 #[test]
 fn a_vote_waits_for_a_full_queue_but_not_for_another_lanes_backlog() {
     let mut bench = Bench::new(Some(100), 0.0);
