@@ -172,3 +172,14 @@ about half in the kernel, waking threads. We left the pulses alone, since they a
   are, and could delay the rest. We chose that over letting any writer depose it.
 - After a long outage, each view may take 2.8 s longer to begin. In 1,000 storms the 99th percentile of the time from the healing
   to the next save was 2.8 s. The longest was 10.4 s, when three views in a row did not begin.
+
+## The administrators' requests need no room in a share
+
+**Decided.** All who carry a decision of the administrators that has yet to take effect use one account, and a member guarantees
+two of its requests even when the member's share is full (`account_of` in `seat/intake.rs`, `class_to_forward` in `seat/forward.rs`).
+
+**The problem** was found by reading, and then shown in a test. One `Share` of 100 keys outweighs the least share. A leader that sends
+each member such a request, certifies it in time and works hard leaves no room to guarantee an order, and no member complains.
+
+We tried no other cure. Exempting each bearer was ruled out on paper: anyone who has seen an order can carry it under any number of
+keys. A new project's import is not exempt, since any user can make those without end.

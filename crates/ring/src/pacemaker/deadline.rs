@@ -349,7 +349,8 @@ impl Pacemaker {
         let cost = self.save_time(ctx);
         loop {
             let &(forwarded, request) = self.clocks.timed(class).front()?;
-            if let Some(pending) = requests.pool.get(&request) {
+            // A copy with renewed receipts has a later clock of its own.
+            if let Some(pending) = requests.pool.get(&request).filter(|it| it.forwarded == Some(forwarded)) {
                 let deadline = self.deadline(ctx, forwarded, cost);
                 if ctx.now <= deadline {
                     return Some(deadline);

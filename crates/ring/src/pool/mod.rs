@@ -38,6 +38,8 @@ const STRANGERS_WEIGHT: usize = 128 * ENTRY_WEIGHT;
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Account {
     User(KnownUser),
+    /// All who carry a decision of the administrators that has yet to take effect here.
+    Administrators,
     /// All who have no rights here and whose requests change nothing. Keys are free, so they have one share together.
     Strangers,
 }
@@ -55,8 +57,8 @@ pub(crate) struct Pending {
     pub update: Update,
     pub account: Account,
     pub weight: usize,
-    /// Whether we are timing the present leader on it.
-    pub is_forwarded: bool,
+    /// Since when we have been timing the present leader on it.
+    pub forwarded: Option<Instant>,
     /// Whether we have sent the present leader its content.
     is_sent: bool,
     /// The member that has guaranteed this request: we ourselves, or if we lead, a member that forwarded it.
@@ -87,7 +89,7 @@ impl Account {
     fn group(self) -> Self {
         match self {
             Self::User(user) => Self::User(KnownUser::alone(user.sponsor)),
-            Self::Strangers => self,
+            Self::Administrators | Self::Strangers => self,
         }
     }
 }
@@ -139,7 +141,7 @@ impl Pool {
         let under = |sponsor| Account::User(KnownUser { key: author, sponsor });
         let queued = self.queue.iter().find_map(|(group, users)| match group {
             Account::User(group) => Some(under(group.sponsor)).filter(|account| users.len_of(account) > 0),
-            Account::Strangers => None,
+            Account::Administrators | Account::Strangers => None,
         });
         queued.unwrap_or(under(author))
     }
@@ -151,7 +153,7 @@ impl Pool {
             update,
             account,
             weight,
-            is_forwarded: false,
+            forwarded: None,
             is_sent: false,
             guarantor: None,
             is_queued: false,
@@ -182,7 +184,7 @@ impl Pool {
     /// Forgets the queues and the guarantees, for a new leader.
     pub fn reset(&mut self) {
         for pending in self.requests.values_mut() {
-            pending.is_forwarded = false;
+            pending.forwarded = None;
             pending.is_sent = false;
             pending.guarantor = None;
             pending.is_queued = false;
@@ -195,8 +197,8 @@ impl Pool {
         self.unannounced.clear();
     }
 
-    pub fn mark_forwarded(&mut self, request: &RequestKey) {
-        self.requests.entry(*request).and_modify(|pending| pending.is_forwarded = true);
+    pub fn mark_forwarded(&mut self, now: Instant, request: &RequestKey) {
+        self.requests.entry(*request).and_modify(|pending| pending.forwarded = Some(now));
     }
 
     /// `None` if the request is gone, or was sent before.

@@ -66,12 +66,12 @@ impl Seat {
 
     /// Starts the leader's clock on a pooled request, once in each view. Returns whether the leader had to be told.
     pub(super) fn forward(&mut self, step: &mut Step, request: RequestKey) -> bool {
-        let Some(pending) = self.pool.get(&request).filter(|pending| !pending.is_forwarded) else {
+        let Some(pending) = self.pool.get(&request).filter(|pending| pending.forwarded.is_none()) else {
             return false;
         };
         if self.is_proposed(&request) {
             // The block may yet come to nothing. The leader has found room for it, so load is no excuse.
-            self.pool.mark_forwarded(&request);
+            self.pool.mark_forwarded(step.instant(), &request);
             self.pacemaker.on_forwarded(step.instant(), request, Class::Guaranteed);
             return false;
         }
@@ -83,7 +83,7 @@ impl Seat {
             }
             Class::BestEffort => self.pool.unannounced.push(request),
         }
-        self.pool.mark_forwarded(&request);
+        self.pool.mark_forwarded(step.instant(), &request);
         // A leader need not find room for every stranger's request.
         if class == Class::Guaranteed || account != Account::Strangers {
             self.pacemaker.on_forwarded(step.instant(), request, class);
@@ -91,9 +91,12 @@ impl Seat {
         true
     }
 
+    /// The administrators' requests need no room in our share, since a leader can keep the share full of its own.
     pub(super) fn class_to_forward(&self, step: &Step, account: &Account) -> Class {
         let share = || self.pacemaker.guaranteed_share(&self.pacemaker_ctx(step));
-        if self.pool.may_guarantee_to(account) && self.pool.weight_guaranteed_by(self.me) < share() {
+        if self.pool.may_guarantee_to(account)
+            && (*account == Account::Administrators || self.pool.weight_guaranteed_by(self.me) < share())
+        {
             Class::Guaranteed
         } else {
             Class::BestEffort

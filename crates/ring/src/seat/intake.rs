@@ -5,8 +5,9 @@
 
 use keel_machine::Link;
 use keel_machine::admission::KnownUser;
+use keel_proof::catalog::USERS;
 use keel_proof::limits::{CLOCK_TOLERANCE, REQUEST_LIFETIME};
-use keel_proof::{Entry, Hash, Invalid, PublicKey, Request, RequestKey, Right, ServerId};
+use keel_proof::{Entry, Hash, Invalid, Op, PublicKey, Request, RequestKey, Right, ServerId};
 use keel_wire::reply::{Declined, Reply};
 use keel_wire::ring::{Asker, Intent, Update};
 
@@ -71,7 +72,7 @@ impl Seat {
         let is_guaranteed = guaranteed && self.honours_guarantee_of(step, from);
         let class = if is_guaranteed { Class::Guaranteed } else { Class::BestEffort };
         let request = update.entry.signed.request.request_key();
-        if self.pool.get(&request).is_none() && !self.is_decided(&request) {
+        if !self.is_decided(&request) {
             // The forwarder may be in another epoch, or have another time, so a refusal blames nobody.
             _ = self.take_in(step, request, update, Source::Member(class));
         }
@@ -177,16 +178,21 @@ impl Seat {
     /// Whose share of the ring's time a valid request uses. Execution alone decides what the request may do.
     ///
     /// Anyone may carry a revocation, an order or an enrolment to a ring, under any key. Such a request has a share
-    /// of its own for as long as it would change something, so that no flood of useless requests can crowd it out.
+    /// for as long as it would change something, so that no flood of useless requests can crowd it out.
     fn account_of(&self, step: &Step, entry: &Entry) -> Account {
-        let (Request { author, key, .. }, last) = (&entry.signed.request, self.chain.last());
+        let (Request { author, key, op, .. }, last) = (&entry.signed.request, self.chain.last());
+        let has_effect = || self.rules(step).has_effect(&last.head, &last.state, entry, step.now.time);
+        let needs_administrators = needs_administrators(op);
+        if needs_administrators && has_effect() {
+            return Account::Administrators;
+        }
         if last.state.right(key.project, author).is_ok_and(|right| right >= Some(Right::Write))
             && let Ok(writer) = KnownUser::in_project(&last.state, key.project, *author)
         {
             return Account::User(writer);
         }
         let has_a_share = self.pbft.committee().members.iter().any(|member| member.identity == *author)
-            || self.rules(step).has_effect(&last.head, &last.state, entry, step.now.time);
+            || !needs_administrators && has_effect();
         if has_a_share { Account::User(KnownUser::alone(*author)) } else { Account::Strangers }
     }
 
@@ -194,5 +200,15 @@ impl Seat {
         let expired = step.now.time - CLOCK_TOLERANCE;
         self.pool.drop_expired(expired);
         self.waiters.drop_expired(expired);
+    }
+}
+
+/// Whether this operation can take effect only after the administrators have signed something, and then only once.
+/// A ring imports a user's record only to revoke the user, and may have to follow the catalog's epochs first.
+fn needs_administrators(op: &Op) -> bool {
+    match op {
+        Op::Order(_) | Op::Appoint(_) | Op::SetOwner(_) | Op::FollowCatalog(_) | Op::Enrol(_) => true,
+        Op::Import(fact) => fact.path.starts_with(USERS),
+        _ => false,
     }
 }

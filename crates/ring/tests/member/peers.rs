@@ -107,9 +107,14 @@ impl Peers {
 
     /// A valid block of these operations.
     pub fn build(&mut self, parent: &Head, view: u64, time: Time, ops: Vec<Op>) -> Head {
+        let entries = ops.into_iter().map(|op| self.entry(0, time, op)).collect();
+        self.build_of(parent, view, time, entries)
+    }
+
+    pub fn build_of(&mut self, parent: &Head, view: u64, time: Time, entries: Vec<Entry>) -> Head {
         let mut draft = self.rules.draft(parent, &self.built[&parent.hash()].1.state, View(view), time);
-        for op in ops {
-            draft.push(self.entry(0, time, op)).unwrap();
+        for entry in entries {
+            draft.push(entry).unwrap();
         }
         let (block, executed) = draft.finish().unwrap();
         let head = block.head.clone();

@@ -7,9 +7,10 @@ use std::time::Duration;
 use keel_machine::{Action, Notice};
 use keel_proof::Phase::Commit;
 use keel_proof::catalog::Record;
-use keel_proof::{
-    Blob, Certificate, Command, Entry, Hash, Head, Height, Op, Order, SiteId, VersionNumber, View,
-};
+use keel_proof::content::Content;
+use keel_proof::limits::INLINE_BYTES;
+use keel_proof::{Blob, Certificate, Claim, Command, Condition, Entry, Epoch, Hash, Head, Height, Metadata};
+use keel_proof::{Key, Op, Order, Receipt, ServerId, SiteId, VersionNumber, View};
 use keel_wire::Message;
 use keel_wire::ring::{Echo, Intent, Standing, ToMember, ToRing, Update};
 
@@ -122,9 +123,9 @@ fn guaranteed_forwards(stage: &Stage) -> usize {
 /// Or one old order would give a share of the ring to as many keys as its finder cares to make.
 #[test]
 fn an_order_earns_its_bearer_a_share_only_until_it_is_carried_out() {
-    for (replaces, guaranteed) in [(0, 2), (1, 5)] {
+    for (replaces, guaranteed) in [(0, 2), (1, 4)] {
         let (mut stage, mut tip) = settled();
-        for bearer in 90..95 {
+        for (bearer, replaces) in (80..90).map(|it| (it, 0)).chain((90..100).map(|it| (it, replaces))) {
             let borne = stage.peers.entry(bearer, stage.now.time, order(&stage, replaces));
             stage.submit(borne);
         }
@@ -154,6 +155,85 @@ fn no_flood_of_useless_requests_crowds_out_one_that_changes_something() {
         (guaranteed_forwards(&stage), stage.peers.entry(99, stage.now.time, order(&stage, 1)));
     stage.submit(due);
     assert_eq!(guaranteed_forwards(&stage), before + 1);
+}
+
+/// The leader keeps the member's guaranteed share full of its own requests, serves those in time, and works hard.
+#[test]
+fn a_leader_cannot_censor_an_order_by_using_up_the_guaranteed_share() {
+    let (mut stage, mut tip) = settled();
+    stage.all_say_busy = true;
+    for round in 0..12 {
+        let grants = (0..100).map(|user| (key("user", user).public(), None)).collect();
+        let heavy = stage.peers.entry(0, stage.now.time, Op::Share { grants });
+        stage.submit(heavy.clone());
+        if round == 0 {
+            let censored = stage.peers.entry(99, stage.now.time, order(&stage, 1));
+            stage.submit_as(censored, Intent::Witness(SiteId(0)));
+        }
+        stage.run_for(MOMENT / 3);
+        tip = stage.peers.build_of(&tip, 0, stage.now.time, vec![heavy]);
+        certify(&mut stage, &tip);
+        flood(&mut stage, &mut tip);
+    }
+    assert_eq!(stage.complaint(), Some(View(1)));
+}
+
+#[test]
+fn a_leader_that_does_little_must_also_serve_what_is_not_guaranteed() {
+    for served in [2, 3] {
+        let (mut stage, mut tip) = settled();
+        let requests = [(); 3].map(|()| request(&mut stage));
+        requests.iter().for_each(|entry| stage.submit(entry.clone()));
+        tip = stage.peers.build_of(&tip, 0, stage.now.time, requests[..served].to_vec());
+        certify(&mut stage, &tip);
+        for _ in 0..30 {
+            stage.run_for(MOMENT / 3);
+            tip = stage.child(&tip, 0);
+            certify(&mut stage, &tip);
+        }
+        assert_eq!(stage.complaint().is_none(), served == 3);
+    }
+}
+
+/// One save of large content, with receipts that are about to expire, and again with fresh receipts.
+fn save_and_renewal(stage: &mut Stage) -> [Entry; 2] {
+    let content = Content { size: INLINE_BYTES + 1, root: Hash::default(), depth: 0 };
+    let save = Op::Save { condition: Condition::Always, content, metadata: Metadata::new() };
+    let mut request = stage.peers.entry(1, stage.now.time, save).signed.request;
+    request.key = Key::new(request.key.project, "large");
+    let signed = request.sign(&key("identity", 1));
+    [Duration::from_millis(1), Duration::from_secs(60)].map(|life| {
+        let (project, expires) = (signed.request.key.project, stage.now.time + life);
+        let seal = |by| stage.peers.seal(by, Claim::Receipt { project, content, expires });
+        let receipt = |by| Receipt { server: ServerId(by), epoch: Epoch(0), expires, seal: seal(by) };
+        Entry { signed: signed.clone(), receipts: (0..3).map(receipt).collect() }
+    })
+}
+
+/// The leader must refuse the first copy, so its writer could otherwise make an honest leader late at will.
+#[test]
+fn a_request_with_renewed_receipts_is_timed_from_its_renewal() {
+    let (mut stage, mut tip) = settled();
+    for _ in 0..10 {
+        let [expiring, renewed] = save_and_renewal(&mut stage);
+        stage.submit(expiring);
+        stage.run_for(MOMENT / 3);
+        stage.submit(renewed.clone());
+        stage.run_for(MOMENT / 3);
+        tip = stage.peers.build_of(&tip, 0, stage.now.time, vec![renewed]);
+        certify(&mut stage, &tip);
+    }
+    assert_eq!(stage.complaint(), None);
+}
+
+/// The member leads, and its window is full, so the first copy expires in its queue.
+#[test]
+fn a_leader_takes_renewed_receipts_from_the_member_that_times_it() {
+    let mut stage = leading_with_a_full_window();
+    let [expiring, renewed] = save_and_renewal(&mut stage);
+    stage.submit(expiring);
+    stage.run_for(MOMENT / 3);
+    assert!(proposes_if_forwarded(&mut stage, &renewed, true));
 }
 
 #[test]
@@ -283,23 +363,32 @@ fn no_measurement_stretches_the_bound_by_more_than_a_second() {
     assert_eq!(time_to_complain(&[0, 1, 2]), time_to_complain(&[]) + Duration::from_secs(1));
 }
 
-/// The member leads, and nobody votes, so its window fills.
-#[test]
-fn a_guaranteed_request_needs_no_room_in_flight() {
+/// The member leads, and nobody votes.
+fn leading_with_a_full_window() -> Stage {
     let mut stage = Stage::new(0);
     for _ in 0..500 {
         let entry = request(&mut stage);
         stage.submit(entry);
     }
     stage.run_for(MOMENT);
+    stage
+}
+
+fn proposes_if_forwarded(stage: &mut Stage, entry: &Entry, guaranteed: bool) -> bool {
+    let update = Update { entry: entry.clone(), content: Blob::default() };
+    stage.hear(1, ToMember::Forward { update, guaranteed });
+    stage.run_for(MOMENT);
+    stage.said().any(|message| {
+        matches!(message, ToMember::Propose { parcel, .. } if parcel.block.batch.entries.contains(entry))
+    })
+}
+
+#[test]
+fn a_guaranteed_request_needs_no_room_in_flight() {
+    let mut stage = leading_with_a_full_window();
     let proposed = [false, true].map(|guaranteed| {
         let entry = request(&mut stage);
-        let update = Update { entry: entry.clone(), content: Blob::default() };
-        stage.hear(1, ToMember::Forward { update, guaranteed });
-        stage.run_for(MOMENT);
-        stage.said().any(|message| {
-            matches!(message, ToMember::Propose { parcel, .. } if parcel.block.batch.entries.contains(&entry))
-        })
+        proposes_if_forwarded(&mut stage, &entry, guaranteed)
     });
     assert_eq!(proposed, [false, true]);
 }
