@@ -49,6 +49,12 @@ const EXTRA_GRACE_LASTS: Duration = Duration::from_secs(2);
 /// Servers that start together do not start at the same instant.
 const START_GRACE: Duration = Duration::from_millis(1500);
 
+/// A leader can make its members' pulses so rare that a quorum never seems to be in touch at once. So once nothing has
+/// been certified for `BARREN`, a quorum that was heard within `LONG_SILENCE` will do. The two differ by more than a
+/// heartbeat, so a quorum that is really lost causes no complaint.
+const BARREN: Duration = Duration::from_secs(5);
+const LONG_SILENCE: Duration = Duration::from_secs(3);
+
 /// A relayed request costs two messages for each member, so a member relays only this many new requests a second,
 /// and as many overdue requests.
 const RELAYS_PER_SECOND: u64 = 5;
@@ -234,8 +240,7 @@ impl Pacemaker {
             self.clocks.view_entered = now;
             return false;
         }
-        let in_touch = self.others().filter(|member| self.peers.was_fit_within(now, *member, SILENCE));
-        let has_quorum = 1 + in_touch.count() >= self.committee.quorum();
+        let has_quorum = self.has_heard_a_quorum_within(now, SILENCE);
         self.clocks.is_interrupted |= stalled || !has_quorum;
         if has_quorum && std::mem::take(&mut self.clocks.is_interrupted) && self.clocks.restarts.is_open(now)
         {
@@ -243,7 +248,13 @@ impl Pacemaker {
             // If everyone was interrupted, the leader has a backlog and cold connections.
             self.clocks.restarted = self.clocks.restarted.max(now + self.save_time(ctx));
         }
-        has_quorum
+        let is_barren = now.since(self.clocks.last_certified.unwrap_or(self.clocks.view_entered)) > BARREN;
+        has_quorum || is_barren && self.has_heard_a_quorum_within(now, LONG_SILENCE)
+    }
+
+    fn has_heard_a_quorum_within(&self, now: Instant, period: Duration) -> bool {
+        let heard = self.others().filter(|member| self.peers.was_fit_within(now, *member, period));
+        1 + heard.count() >= self.committee.quorum()
     }
 
     /// A leader that is about to stop goes on proposing until the view has changed.

@@ -12,9 +12,9 @@ use keel_proof::limits::INLINE_BYTES;
 use keel_proof::{Blob, Certificate, Claim, Command, Condition, Entry, Epoch, Hash, Head, Height, Metadata};
 use keel_proof::{Key, Op, Order, Receipt, ServerId, SiteId, VersionNumber, View};
 use keel_wire::Message;
-use keel_wire::ring::{Echo, Intent, Standing, ToMember, ToRing, Update};
+use keel_wire::ring::{Echo, Intent, Progress, Standing, ToMember, ToRing, Update};
 
-use crate::peers::{futile, key};
+use crate::peers::{RING, futile, key};
 use crate::stage::{MOMENT, Stage};
 
 /// Past the grace that follows a start.
@@ -245,12 +245,37 @@ fn a_member_whose_every_tick_is_late_still_complains_of_a_leader_that_certifies_
 
 #[test]
 fn so_does_one_that_hears_the_others_only_now_and_then() {
-    let (mut stage, _) = settled();
-    for _ in 0..3 {
-        stage.run_alone(Duration::from_secs(2));
-        stage.run_for(MOMENT / 6);
+    for gap_ms in [1400, 2000] {
+        let (mut stage, _) = settled();
+        for _ in 0..3 {
+            stage.run_alone(Duration::from_millis(gap_ms));
+            stage.run_for(MOMENT / 6);
+        }
+        assert!(stage.complaint().is_some());
     }
-    assert!(stage.complaint().is_some());
+}
+
+/// The leader is silent, and keeps the other two members so busy that their pulses are rare and never come together.
+#[test]
+fn a_member_complains_of_a_silent_leader_if_a_quorum_is_heard_only_in_turns() {
+    for (heard, complains) in [([1, 2], true), ([1, 1], false)] {
+        let (mut stage, tip) = settled();
+        let progress = Progress {
+            ring: RING,
+            epoch: Epoch(0),
+            view: View(0),
+            certified: tip.height,
+            fit: true,
+            busy: false,
+            delay_ms: 0,
+            stocked: None,
+        };
+        for member in heard.repeat(8) {
+            stage.run_alone(Duration::from_millis(500));
+            stage.pulse(member, progress);
+        }
+        assert_eq!(stage.complaint().is_some(), complains);
+    }
 }
 
 #[test]
