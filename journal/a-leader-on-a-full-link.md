@@ -41,6 +41,31 @@ Liars gain in some rows. Figures are the worst seed's p99 excess and longest wai
 | searching rashly, 1,000 saves/s | 195; 1,098 | **1,736**; 1,997 |
 | censors, 1,000 saves/s | 113; 1,943 | 113; **2,346** |
 
+The window for heavy users (c25981b) came later. At 8ce9057 the step from idle takes 163 to 187 ms, and the other rows at 40 saves/s
+and on narrow links are about as above. The rows at 1,000 saves/s were not run again.
+
+## Before and after, on separate machines
+
+Sixteen virtual machines: at each of eight sites a primary of 8 cores, and a machine of 4 cores for its secondaries and users. Packets
+are 1,500 bytes, and round trips are those of `tidewater.toml`. "Before" is b72736c and "after" is about c435e86. **Each figure is one
+run,** and no run broke a promise. Times are in ms.
+
+| | before | after |
+|---|---|---|
+| `bulk-copy.toml`, primaries' links of 500 Mbit/s | 4.75 MB/s; others' p99 excess 744; 28 leaders replaced; 2.15 times the least copies | 6.05 MB/s; 286; 3; 1.42 times |
+| the same at 100 Mbit/s | 0.82 MB/s; 2,021 saves unanswered; 53 replaced; 13.95 times | 1.81 MB/s; none unanswered; others' p99 excess 1,977; **24 replaced**; 2.45 times |
+| a quarter of the peak at 500 Mbit/s, healthy: the worst site's p99 excess | 106 to 130 | **153 to 211** |
+| the same, in the first 5 s of a slow leader | 630 | 418 |
+| the same, afterwards | 181 to 202 | **266 to 269** |
+
+The collapse is gone, but the simulator promised more: it replaces no leader in either bulk copy, and the machines replaced 3 and 24.
+We have not found why, nor why the healthy peak is slower than before. Those two questions come next.
+
+We guessed that a new leader's first window was too large for 100 Mbit/s, and tried starting it at what the ring had lately carried.
+That replaced 5 leaders in place of 3 at 500 Mbit/s, and 16 in place of 24 at 100 Mbit/s, where the others' p99 excess fell to 938 ms.
+One run of each cannot tell that from noise, and it was one more rule, so we did not commit it. With that form, one ring at 1,000 saves/s
+and 0.1% of packets lost had a median excess of 85 ms and a p99 of 134 ms. The bars are 80 and 125 ms.
+
 ## Why a witness for every save
 
 A leader can serve the requests that others have seen, and sit on the rest. The old client answered with suspicion, probation and a
