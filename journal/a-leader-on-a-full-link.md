@@ -63,8 +63,11 @@ We have not found why, nor why the healthy peak is slower than before. Those two
 
 We guessed that a new leader's first window was too large for 100 Mbit/s, and tried starting it at what the ring had lately carried.
 That replaced 5 leaders in place of 3 at 500 Mbit/s, and 16 in place of 24 at 100 Mbit/s, where the others' p99 excess fell to 938 ms.
-One run of each cannot tell that from noise, and it was one more rule, so we did not commit it. With that form, one ring at 1,000 saves/s
-and 0.1% of packets lost had a median excess of 85 ms and a p99 of 134 ms. The bars are 80 and 125 ms.
+One run of each cannot tell that from noise, and it was one more rule, so we did not commit it.
+
+We ran 8ccf66a on the same machines, again once each. The bulk copy at 500 Mbit/s gave 5.95 MB/s and a p99 excess of 281 ms for the others,
+and replaced 5 leaders. With 0.1% of packets lost, a save in `one-ring.toml` took 79 ms at the median and 127 ms at p99 at 1,000 saves/s,
+and 99 and 145 ms at 3,000 saves/s. The network alone costs 66 ms there, the bars are 80 and 125 ms, and no leader was replaced.
 
 ## Why a witness for every save
 
