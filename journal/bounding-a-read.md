@@ -1,6 +1,6 @@
 # Bounding a read
 
-**Decided:** a read moves past a late server only with a token that answers have earned, or after a wait: 150 ms at first, and then doubling from 500 ms. A server whose answer
+**Decided:** a read moves past a late server only with a token that answers have earned, or after a wait: 150 ms at first, and then doubling from 600 ms. A server whose answer
 is overdue is passed over by every read until it speaks. The code is in `machine/src/hedges.rs` and `client/src/core/search.rs`, whose first comment adds up the bound:
 **at most 9 requests in a read's 10 s however late servers are, and 22 if they refuse it.** This supersedes the budget in [reading past bad caches](reading-past-bad-caches.md).
 
@@ -56,6 +56,10 @@ The first wait was 250 ms at first, whatever the server did. A review found that
 
 Every `keel` command is a new client. A first token for each would be the free hedge again, so we shortened the first wait and left the later ones, which keeps the bound of 9.
 Holding every read at a busy server for 1 s would let a cache hold a new client that long, by sending it anything at all. So one read in 150 ms may leave a busy server, and the rest wait for up to 1 s.
+
+The second wait was 500 ms at first. Servers that all took 500 ms then counted as two late in a row, and each later read took 1 s in place of 650 ms. An older test
+caught that, and the test was loosened by mistake. The test is now as it was, and the second wait is 600 ms. That only moves the threshold: with servers slower
+than 600 ms, later reads still wait longer on purpose. A read that meets two silent servers pays 100 ms more.
 
 ## The price
 

@@ -25,7 +25,7 @@ const RESERVE: u32 = 64 * PRICE;
 const SHORTEST_WAIT: Duration = Duration::from_millis(150);
 const LONGEST_FIRST_WAIT: Duration = Duration::from_secs(2);
 /// Its later waits are within these.
-const SHORTEST_LATER_WAIT: Duration = Duration::from_millis(500);
+const SHORTEST_LATER_WAIT: Duration = Duration::from_millis(600);
 const LONGEST_WAIT: Duration = Duration::from_secs(8);
 
 /// How long a late request stays with a busy server. Without a limit, a server could keep it by answering others.

@@ -9,7 +9,7 @@
 //! | 1 | at once |
 //! | 1 | at once, as a probe of a silent server that is not waited for |
 //! | 2 | past a late server, with tokens that answers have earned ([`Hedges`](keel_machine::Hedges)) |
-//! | 5 | past a late server, after a wait of 150 ms, and then waits that double from 500 ms |
+//! | 5 | past a late server, after a wait of 150 ms, and then waits that double from 600 ms |
 //! | 4 | at once, past a refusal, a lie or a broken link |
 //! | the rest | past further refusals, after pauses that double from 100 ms to 2 s, less up to half at random |
 

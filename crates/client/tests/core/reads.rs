@@ -209,10 +209,9 @@ fn a_silent_server_is_hedged_then_avoided_then_probed() {
 
 #[test]
 fn a_late_server_keeps_its_place_while_the_others_are_late_too() {
-    let (mut ring, _, _, mut stage) = two_versions();
+    let (ring, _, two, mut stage) = two_versions();
     let first = stage.read(&ring, PLAIN).0;
     for _ in 0..7 {
-        let two = ring.certify(stage.now.time, None);
         assert_eq!(stage.read(&ring, PLAIN).0, first);
         stage.wait();
         let (next, read) = stage.asked();
