@@ -7,7 +7,7 @@ import sys
 from collections import Counter, defaultdict
 from pathlib import Path
 
-from history import DELETED, UPDATES, Index, content_of, file_of, is_fresh, is_saved, load, sightings
+from history import DELETED, UPDATES, Index, Rising, content_of, file_of, is_fresh, is_saved, load, sightings
 
 STAMP_ERROR_S = 3  # By which a leader's stamp may be off, as docs/guarantees.md allows.
 SWEEP_S = 30  # For a ring to drop what has expired. No document names a time, but it may be without a quorum for this long.
@@ -203,6 +203,40 @@ def folders_come_back(index):
     yield from (("not found by an audit", line) for folder, line in uploads.items() if folder not in audited)
 
 
+def moves_are_atomic(index):
+    """A folder is always whole under one name, goes where the one move that won has put it, and keeps its bytes."""
+    names = defaultdict(set)  # By user and count of moves.
+    known = defaultdict(list)  # By user, when a count was reached.
+    looks = [line for line in index.names["look"] if line["outcome"] == "ok"]
+    moves = [line for line in index.names["move"] if line["outcome"] == "ok"]
+    seen = [(line, folder) for line in looks for folder in {folder for folder, _ in line["shown"]}]
+    for line, folder in seen + [(line, line["target"]) for line in moves]:
+        count = int(folder.split("-")[0])
+        names[line["user"], count].add(folder)
+        known[line["user"]].append((line["end_us"], count))
+        if len(names[line["user"], count]) > 1:
+            yield "two moves of one folder both applied", line
+    known = {user: Rising(pairs) for user, pairs in known.items()}
+    for line, folder in seen:
+        if int(folder.split("-")[0]) < known[line["user"]].before(line["start_us"]):
+            yield "the folder had moved on", line
+    for line in looks:
+        if sorted(name for _, name in line["shown"]) != line["files"] or len({folder for folder, _ in line["shown"]}) != 1:
+            yield "the folder is not whole under one name", line
+    yield from (("not what was moved", line) for line in index.names["moved_file"] if line["exit"] or line["hash"] != line["sent"])
+
+
+def removals_are_all_or_nothing(index):
+    """A project that was removed is gone. One that is not gone takes saves, and no save is lost with a project."""
+    for line in index.names["removal"]:
+        if line["save"]["outcome"] == "ok" and (line["outcome"], line["hash"]) != ("ok", line["sent"]):
+            yield "a save was lost with its project", line
+        if line["removal"]["outcome"] == "ok" and line["exists"]:
+            yield "removed, and still listed", line
+        if line["exists"] != (line["later"]["outcome"] == "ok"):
+            yield "neither whole nor gone", line
+
+
 def rights_hold(index):
     """Nothing is saved by one whose right was taken away, and nobody who has it is refused."""
     for line in (line for line in index.lines if line["op"] in UPDATES):
@@ -239,6 +273,8 @@ RULES = [
     fresh_reads_miss_nothing,
     plain_reads_keep_their_bound,
     folders_come_back,
+    moves_are_atomic,
+    removals_are_all_or_nothing,
     rights_hold,
     orders_are_carried_out,
 ]

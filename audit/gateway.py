@@ -55,6 +55,15 @@ class Gateway:
         self.kill()
         self.start()
 
+    def alternate_with(self, other):
+        """Every second attempt of a call then goes through the other gateway, which must be of the same profile."""
+
+        def redirect(request, **_):
+            if request.context["retries"]["attempt"] % 2 == 0:
+                request.url = request.url.replace(self.environment["AWS_ENDPOINT_URL"], other.environment["AWS_ENDPOINT_URL"])
+
+        self.s3.meta.events.register("before-sign.s3", redirect)
+
     def after_attempt(self, attempts, **_):
         """To lose a reply, it has the SDK try again after a pause, in which others may write."""
         self.call.attempts = attempts

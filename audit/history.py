@@ -11,6 +11,7 @@ UPDATES = {"save", "create", "save_if", "delete"}
 DELETED = "deleted"
 ORDERS = {"order", "limits", "erase"}  # Of operators and owners.
 FOLDERS = {"upload", "download"}
+NAMES = {"move", "look", "moved_file", "removal"}  # Of `names.py`.
 
 
 def load(folders):
@@ -100,7 +101,8 @@ class Index:
         self.slack_us, self.all = slack_us, lines
         self.orders = [line for line in lines if line["op"] in ORDERS]
         self.folders = [line for line in lines if line["op"] in FOLDERS]
-        self.lines = lines = [line for line in lines if line["op"] not in ORDERS | FOLDERS]
+        self.names = {op: [line for line in lines if line["op"] == op] for op in NAMES}
+        self.lines = lines = [line for line in lines if line["op"] not in ORDERS | FOLDERS | NAMES]
         self.cuts = defaultdict(list)  # By project, where it was split, and when that was first ordered.
         for order in self.orders:
             for project, path in order.get("cuts", []):

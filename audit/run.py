@@ -87,6 +87,16 @@ RUNS = {
         primary("kill", "miami", 26, 30),
     ),
     "flood": lab([WORKLOADS / "flood.toml"], excused=["hamburg"]),
+    # As root. The kernel's TCP crosses links that lose packets.
+    "lossy": lab(
+        [WORKLOADS / "lossy.toml", "--wan", "packets"],
+        shape(2, 30),
+        LYING_CACHES,
+        primary("equivocate", "miami", 1),
+        primary("kill", "boston", 4, 9),
+        primary("cut_off", "hamburg", 12, 17),
+        primary("wipe_disk", "boston", 20),
+    ),
     "bad-disks": lab([WORKLOADS / "bad-disks.toml"]),
     "bad-caches": lab([WORKLOADS / "bad-caches.toml"]),
     # Only a quorum can seat a new key. So if the wiped primary is not back in 20 s, these rings stop for good.

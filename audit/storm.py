@@ -22,6 +22,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+import names
 import orders
 import record
 from run import HERE, LYING_CACHES, SITES, WORKLOADS, fault, primary
@@ -106,7 +107,7 @@ class Desk(Storm):
 
         self.owner, self.out = Path(os.environ["KEEL_HOME"]), self.args.out / f"{self.args.me}.commands"
         (self.out / "profiles").mkdir(parents=True)
-        self.history, self.projects = record.History(self.out, "run"), {**PROJECTS, folders.PROJECT: 2}
+        self.history, self.projects = record.History(self.out, "run"), {**PROJECTS, folders.PROJECT: 2, names.PROJECT: 2}
         operates = self.args.me == next(name for name, _, _, role in self.hosts if role == "users")
         if operates:
             self.create(gateway.Gateway(self.owner))
@@ -114,21 +115,25 @@ class Desk(Storm):
 
         until = self.monotonic(END_S - 5)
         with ThreadPoolExecutor(32) as pool:
-            names = ["ann", "bob", "fresh", "stale", "both", "brief", "tools"]
-            ann, bob, fresh, stale, both, brief, tools = pool.map(self.user, names)
-            gateways = {fresh: None, stale: 3600, tools: None}
+            people = ["ann", "bob", "fresh", "stale", "both", "brief", "tools", "roaming", "mover"]
+            ann, bob, fresh, stale, both, brief, tools, roaming, mover = pool.map(self.user, people)
+            gateways = {fresh: None, stale: 3600, tools: None, roaming: None}
             gateways = {user: gateway.Gateway(user.profile, max_stale) for user, max_stale in gateways.items()}
+            gateways["second"] = gateway.Gateway(roaming.profile)
+            gateways[roaming].alternate_with(gateways["second"])
             jobs = [pool.submit(folders.work, tools, gateways[tools], self.dice(), until)]
             for user in (ann, ann, bob, bob):
                 user.projects = PROJECTS
                 jobs.append(pool.submit(record.work, user, self.dice(), until, record.ACTS + ["impatient", "restore"]))
-            for user in (fresh, fresh, stale, stale):
+            for user in (fresh, fresh, stale, stale, roaming):
                 client = gateway.Client(user, gateways[user])
                 jobs.append(pool.submit(gateway.work, client, list(record.PROJECTS), self.dice(), until))
             jobs += [pool.submit(gateway.harass, it, self.dice(), until) for it in gateways.values()]
             for user, job in [(both, gateway.take_turns), (brief, gateway.relay)]:
                 gateways[user] = gateway.Gateway(user.profile, 3600)
                 jobs.append(pool.submit(job, gateway.Client(user, gateways[user]), list(record.PROJECTS), self.dice(), until))
+            renamers = [names.Mover(mover), names.Remover(self.owner, self.mine["users"], self.history)]
+            jobs += [pool.submit(it.work, self.dice(), until) for it in renamers]
             jobs += self.operate(pool, until) if operates else []
             copied, *_ = [job.result() for job in jobs]
             self.reach(AUDIT_S)
@@ -141,6 +146,7 @@ class Desk(Storm):
             for name in (name for name, _, _, role in self.hosts if role == "users"):
                 orders.wait_for(self.owner, f"calm/{name}")
 
+            list(pool.map(lambda it: it.read_back(), renamers))
             tools.history = record.read_back(self.out, self.mine["users"], self.owner, PROJECTS).history
             list(pool.map(lambda name: record.persist(lambda: folders.download(tools, gateways[tools], "keel", name)), copied))
         for it in gateways.values():

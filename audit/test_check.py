@@ -39,6 +39,7 @@ def true_history():
         "audit 4": audit("absent", 4),
         "audit b": audit("ok", 1, "bee", path="b"),
         **kept_history(),
+        **names_history(),
     }
 
 
@@ -59,6 +60,18 @@ def kept_history():
         "audit k3": audit("ok", 3, "k3"),
     }
     return {name: {**it, "project": "kept"} for name, it in history.items()}
+
+
+def names_history():
+    done, failed, files = {"outcome": "ok"}, {"outcome": "unknown"}, ["x", "y"]
+    return {
+        "won": line(1, "jo", "move", "ok", target="1-a"),
+        "lost": line(1, "jo", "move", "unknown", target="1-b"),
+        "look": line(2, "jo", "look", "ok", shown=[["1-a", "x"], ["1-a", "y"]], files=files),
+        "moved": line(3, "jo", "moved_file", "ok", None, "x", sent="x", exit=0),
+        "spared": line(4, "jo", "removal", "ok", None, "x", sent="x", save=done, removal=failed, later=done, exists=True),
+        "removed": line(4, "jo", "removal", "unknown", None, "-", sent="x", save=failed, removal=done, later=failed, exists=False),
+    }
 
 
 ONE = {"outcome": "ok", "version": 1, "hash": "one", "size": 1}
@@ -86,6 +99,14 @@ DOCTORED = [
     ("updates_apply_at_most_once", "k loser", {"after": 2}),
     ("folders_come_back", "download", {"hash": "other"}),
     ("folders_come_back", "download", {"outcome": "failed"}),
+    ("moves_are_atomic", "lost", {"outcome": "ok"}),
+    ("moves_are_atomic", "look", {"shown": [["1-a", "x"]]}),
+    ("moves_are_atomic", "look", {"shown": [["1-a", "x"], ["2-a", "y"]]}),
+    ("moves_are_atomic", "look", {"shown": [["0-a", "x"], ["0-a", "y"]]}),
+    ("moves_are_atomic", "moved", {"hash": "other"}),
+    ("removals_are_all_or_nothing", "removed", {"save": {"outcome": "ok"}}),
+    ("removals_are_all_or_nothing", "spared", {"removal": {"outcome": "ok"}}),
+    ("removals_are_all_or_nothing", "spared", {"later": {"outcome": "unknown"}}),
     ("rights_hold", "k3", {"without_right": True}),
     ("rights_hold", "stranger", {"without_right": False}),
     ("orders_are_carried_out", "limit", {"outcome": "unknown"}),
