@@ -19,11 +19,13 @@ From what Keel was asked to do, the README and `docs/`. The rules are functions 
 | Forged or damaged bytes are never returned, whole or as a range. A failed download leaves no file. | brief, cli | `nothing_is_forged` |
 | A refused update never applies, and `keel outcome` tells the truth. | guarantees, cli | `nothing_is_forged` |
 | An update applies at most once, and only if its condition holds, be that a version or an ETag. | brief, s3 | `updates_apply_at_most_once` |
-| An SDK's retry gets the first success, through a gateway that was killed too. | s3 | `updates_apply_at_most_once` |
+| An SDK's retry gets the first success, through a gateway that was killed, or through another. | s3 | `updates_apply_at_most_once` |
 | A user's reads never go backward within a ring: across files, listings and absences, and across the commands and gateways of one profile. | brief, s3 | `reads_never_go_backward` |
 | A fresh read reflects every update saved before it began. | brief | `fresh_reads_miss_nothing` |
 | A plain read is no older than `--max-stale` and 3 s. | guarantees | `plain_reads_keep_their_bound` |
 | What `keel sync`, `aws` or `rclone` copied in, the others copy out unchanged. | cli, s3 | `folders_come_back` |
+| Within a ring, `mv` is seen whole or not at all, even if it is killed or races another. | cli | `moves_are_atomic` |
+| `project rm` removes a project or leaves it whole, and loses no save that races it. | cli | `removals_are_all_or_nothing` |
 | Once `share` or `unshare` has succeeded, it holds for updates in every ring of the project. | operations | `rights_hold` |
 | An add, split, rebalance, drain, replace or recover succeeds, if it is run again when interrupted. | operations, runbook | `orders_are_carried_out` |
 | No honest server is proved a liar. | guarantees | `keel status`, after the storm |
@@ -38,7 +40,7 @@ Promised, and not checked here:
 | The certificates themselves, exported ones, evidence, stolen keys, a change of administrators, hostile clients, wrong clocks | The record has no signatures, and its users are honest. These are left to Keel's own tests, the simulator and the planted bugs. |
 | That 2f+1 members hold the bytes, the scrub, challenges, that space comes back, bounds on memory, a secondary's limit on clients, mismatched formats | A user cannot see them. Power cuts and lost sites test the first by its effect. |
 | The order of reads across projects of one ring | The record does not say which projects share a ring. |
-| `mv`, `verify`, `sync --delete`, that a download stays in its folder, quotas, revoking a user, rights to read, how long a request and its outcome last | The recorder does not try them. It could. |
+| `mv` between rings, `verify`, `sync --delete`, that a download stays in its folder, quotas, revoking a user, rights to read, how long a request and its outcome last | The recorder does not try them. It could. |
 | S3's listings, checksums, conditions on reads and copies, deleting a version, suspended versioning, two gateways that race, HTTPS | Likewise. `cargo xtask s3` has Keel's own tests of the gateway. |
 | Rolling restarts, that a drained server is seated again only as the plan says, and that a profile outlasts a power cut | No run does these. Users' commands and gateways are killed, but their machines keep power. |
 | That plain reads go on without a quorum, and every figure of speed, with what a liar costs | No rule demands an answer to a read before the audit, or times one. The lab does. |
@@ -270,3 +272,33 @@ These were run by the author of the fixes, with the checkers and storms as they 
 
 The planted bugs were all tried at 2ce2ae8, and 128 of 130 were caught. The two that survived got stronger tests, and all 25 of the watch's were then
 caught at c60ced0. `a_member_that_keeps_stalling…` has its first limit again, 8.5 s, with the harder fault. Each fuzz target ran ten minutes more, with no panic.
+
+## 1 January 2027: moves, removals and a second gateway
+
+Another person who wrote none of Keel ran the audit after the changes to voting keys, witnesses and retries. It ran unmended.
+The storm gained three users on each machine, and its faults, seed and earlier rules are unchanged. One races two `mv -r` of a folder while
+listing it. One races `project rm` against a save. Both kill some commands half way. The third sends every second attempt of an S3 call
+through another gateway. The new run `lossy` has `--wan packets`, `lossy.toml`, liars, a kill, a cut and a wiped disk.
+
+Each was run once, on one machine, at a load average of 7 to 500. **None failed.**
+
+| run | code | saved | unanswered updates | longest save |
+|---|---|---|---|---|
+| the storm | c435e86 | 17,529 | 0 | 27.3 s |
+| 33 of the 34 runs of `run.py`; there was no time for `bad-caches` | c435e86 | 259,917 | 418 in `recovery` and 5 at the flooded site, where none is owed | 5.4 s |
+| the storm | a2a085a | 18,933 | 2, in a ring of four that awaited its recovery | 23.7 s |
+| `lossy` and the three quick runs | a2a085a | 33,483 | 0 | 6.4 s |
+
+| in the storm | c435e86 | a2a085a |
+|---|---|---|
+| moves that succeeded, lost the race, were killed | 351, 285, 142 | 421, 342, 151 |
+| listings, each of a whole folder under one name | 1,285 | 1,476 |
+| removals that succeeded, lost to the save, were killed | 74, 19, 35 | 89, 16, 41 |
+| S3 writes that were tried through both gateways | 75 | 85 |
+
+The slowest update with f = 2 in the first storm was a conditional put of 2.5 MB. It ended as a conflict after 33 s and four attempts, across two
+partitions and a power cut.
+
+Not checked, beyond the list at the top: removing a project that has split, a move during a split or against a save, and the rules of
+[leaders.md](../docs/leaders.md) themselves. Witnesses, retries by id and voting keys are judged only by their effect: updates are answered,
+apply once and do not fork under censors and old or empty disks. The disks were in memory, so a sync cost almost no time.
