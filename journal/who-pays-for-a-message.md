@@ -130,6 +130,27 @@ These came from reading the code, and each has a test.
 - Connections that read nothing could spend all the memory for replies, and stop every download.
 - Two frames could each hold the overdraft that the other waited for.
 
+## On an idle machine
+
+One machine of 32 cores, `quiet.toml` and `--wan builtin`, three runs of each row. The bar is a p99 excess of 400 ms. No promise broke, and
+no server passed its memory setting. The first five rows are 8ce9057, with each kind of message sent for about 2 s. The last two are dd94753, with one kind for 20 s.
+
+| who floods | small saves' p99 excess, in ms | the same for the worst home | leaders replaced |
+|---|---|---|---|
+| a stranger | 52, 76, 40 | 57, 93, 45 | none |
+| a user | 145, 160, 145 | 165, 211, 178 | none |
+| a secondary | 12, 13, 12 | 12, 15, 13 | none |
+| a member, whose server is killed as the flood starts | 116, 127, 119 | **521, 525, 565** | 2 each time |
+| a leader, with costly blocks | 45, 57, 57 | **545, 687, 699** | 7 each time |
+| a user, with uploads alone | 18, 18, 17 | 54, 23, 23 | none |
+| a user, with small saves alone | 210, 219, **665** | 246, 242, **889** | 0, 0 and **5** |
+
+The member and the leader cost most in their first 5 s. The flood of saves kept 28 of the 32 cores busy, and in its third run replaced honest leaders.
+That is the fault of [a leader on a full link](a-leader-on-a-full-link.md) again, with cores in place of links.
+
+**The healthy peak may have paid for this round's changes.** At 0.6 of `peak.toml` for 10 s, the p99 excess was 58, 77 and 33 ms at a9f935e, and 130, 58 and
+90 ms at 8ce9057. The primaries used about 7% more CPU.
+
 ## What this does not solve
 
 - Members pass each uploaded chunk on, so 20 MB/s of `uploads` to each of eight primaries made them send 972 MB/s together. On a crowded
