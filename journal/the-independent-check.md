@@ -288,7 +288,8 @@ Each was run once, on one machine, at a load average of 7 to 500. **None failed.
 | 33 of the 34 runs of `run.py`; there was no time for `bad-caches` | c435e86 | 259,917 | 418 in `recovery` and 5 at the flooded site, where none is owed | 5.4 s |
 | the storm | a2a085a | 18,933 | 2, in a ring of four that awaited its recovery | 23.7 s |
 | `lossy`, `old_disk-f2` and the three quick runs | a2a085a | 40,199 | 0 | 6.4 s |
-| `quick-f2` alone, after a read's second wait went from 500 to 600 ms | dd94753 | 11,056 | 0 | 1.4 s |
+| `quick-f2`, after a read's second wait went from 500 to 600 ms | dd94753 | 11,056 | 0 | 1.4 s |
+| the storm | dd94753 | 19,163 | 1, which we did not trace; the storm does not require answers | 21.2 s |
 
 | in the storm | c435e86 | a2a085a |
 |---|---|---|
