@@ -5,6 +5,9 @@
 //!
 //! The jobs reach the cluster through a [`Line`], so the simulator runs the same code as `keel admin`.
 
+pub mod status;
+pub mod words;
+
 mod exhibit;
 mod line;
 mod liveness;

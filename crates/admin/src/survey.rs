@@ -198,7 +198,7 @@ impl RingSurvey {
     }
 
     /// How many updates it has taken since an earlier survey, by the median of its members' word.
-    pub(crate) fn updates_since(&self, before: &Self) -> u64 {
+    pub fn updates_since(&self, before: &Self) -> u64 {
         let grown = |server: ServerId| {
             self.seats.get(&server)?.updates.checked_sub(before.seats.get(&server)?.updates)
         };

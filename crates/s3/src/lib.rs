@@ -16,4 +16,5 @@ mod checksum;
 mod failure;
 mod front;
 
-pub use front::{AccessKey, Gateway, Options, REGION, Tls};
+pub use front::{AccessKey, Gateway, Options, REGION};
+pub use keel_http::Tls;

@@ -1,4 +1,4 @@
-//! The listening end: connections, TLS, access keys, and what is refused before any operation runs.
+//! The listening end: access keys, and what is refused before any operation runs.
 
 mod keys;
 mod quirks;
@@ -7,24 +7,17 @@ mod supported;
 
 use std::convert::Infallible;
 use std::net::SocketAddr;
-use std::path::PathBuf;
-use std::sync::Arc;
 use std::time::Duration;
 use std::{io, thread};
 
 use http::{Request, StatusCode};
 use hyper::body::Incoming;
-use hyper_util::rt::{TokioIo, TokioTimer};
+use hyper::service::service_fn;
 use keel_client::{Error, Keeper, Profile, Recency};
-use rustls::pki_types::pem::PemObject;
-use rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use keel_http::{Listener, Tls};
 use s3s::service::{S3Service, S3ServiceBuilder};
 use s3s::{Body, HttpResponse};
-use tokio::io::{AsyncRead, AsyncWrite};
-use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Runtime;
-use tokio::sync::Semaphore;
-use tokio_rustls::TlsAcceptor;
 
 use crate::api::{Api, Backlog};
 use crate::bucket::Account;
@@ -34,12 +27,6 @@ use quirks::Quirks;
 /// Any region is accepted. This one is suggested because, with `us-east-1`, boto3 presigns the old way.
 pub const REGION: &str = "keel";
 
-/// Further connections wait to be accepted.
-const CONNECTIONS: usize = 1000;
-
-/// How long a connection may go without a request, or take over its handshake.
-const IDLE: Duration = Duration::from_secs(60);
-
 const MOST_THREADS: usize = 8;
 
 pub struct Options {
@@ -48,12 +35,6 @@ pub struct Options {
     pub recency: Recency,
     /// How long a request waits for the cluster, if not the client's usual.
     pub patience: Option<Duration>,
-}
-
-/// PEM files.
-pub struct Tls {
-    pub certificates: PathBuf,
-    pub key: PathBuf,
 }
 
 /// It serves, on threads of its own, until it is dropped.
@@ -84,11 +65,8 @@ impl Gateway {
         let runtime = gateway.runtime.as_ref().expect("it was just put there").handle().clone();
         let _inside = runtime.enter();
 
-        let tls = options.tls.as_ref().map(Tls::acceptor).transpose()?;
-        let unbound = || Error::io(format!("cannot listen on {}", options.listen));
-        let listener = listen(options.listen).map_err(unbound())?;
-        let scheme = if tls.is_some() { "https" } else { "http" };
-        gateway.url = format!("{scheme}://{}", listener.local_addr().map_err(unbound())?);
+        let listener = Listener::bind(options.listen, options.tls.as_ref())?;
+        gateway.url = listener.url().to_owned();
 
         let client = profile.connect()?.client().clone();
         let mut accounts = Vec::new();
@@ -108,7 +86,8 @@ impl Gateway {
         service.set_auth(keys::Secrets::of(&gateway.keys));
         service.set_access(supported::Supported);
         service.set_validation(supported::ProjectNames);
-        runtime.spawn(accept(listener, tls, service.build()));
+        let service = service.build();
+        runtime.spawn(listener.serve(service_fn(move |request| answer(service.clone(), request))));
         runtime.spawn(async move { client.warm(&[]).await });
         Ok(gateway)
     }
@@ -149,59 +128,6 @@ impl Drop for Gateway {
     fn drop(&mut self) {
         self.runtime.take().into_iter().for_each(Runtime::shutdown_background);
     }
-}
-
-impl Tls {
-    fn acceptor(&self) -> Result<TlsAcceptor, Error> {
-        let load = || -> Result<_, Box<dyn std::error::Error + Send + Sync>> {
-            let chain = CertificateDer::pem_file_iter(&self.certificates)?.collect::<Result<_, _>>()?;
-            let key = PrivateKeyDer::from_pem_file(&self.key)?;
-            let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
-            let config = rustls::ServerConfig::builder_with_provider(provider)
-                .with_safe_default_protocol_versions()?;
-            Ok(config.with_no_client_auth().with_single_cert(chain, key)?)
-        };
-        let what = format!("cannot use {} with {}", self.certificates.display(), self.key.display());
-        load().map(|config| Arc::new(config).into()).map_err(io::Error::other).map_err(Error::io(what))
-    }
-}
-
-fn listen(address: SocketAddr) -> io::Result<TcpListener> {
-    let listener = std::net::TcpListener::bind(address)?;
-    listener.set_nonblocking(true)?;
-    TcpListener::from_std(listener)
-}
-
-async fn accept(listener: TcpListener, tls: Option<TlsAcceptor>, service: S3Service) {
-    let places = Arc::new(Semaphore::new(CONNECTIONS));
-    while let Ok(place) = Arc::clone(&places).acquire_owned().await {
-        let Ok((stream, _)) = listener.accept().await else {
-            // Out of file descriptors, most likely.
-            tokio::time::sleep(Duration::from_millis(100)).await;
-            continue;
-        };
-        let (tls, service) = (tls.clone(), service.clone());
-        tokio::spawn(async move {
-            greet(stream, tls, service).await;
-            drop(place);
-        });
-    }
-}
-
-async fn greet(stream: TcpStream, tls: Option<TlsAcceptor>, service: S3Service) {
-    let _ = stream.set_nodelay(true);
-    let Some(tls) = tls else { return converse(stream, service).await };
-    if let Ok(Ok(stream)) = tokio::time::timeout(IDLE, tls.accept(stream)).await {
-        converse(stream, service).await;
-    }
-}
-
-/// A connection that breaks is its client's affair.
-async fn converse(stream: impl AsyncRead + AsyncWrite + Unpin, service: S3Service) {
-    let service = hyper::service::service_fn(|request| answer(service.clone(), request));
-    let mut http = hyper::server::conn::http1::Builder::new();
-    http.timer(TokioTimer::new()).header_read_timeout(IDLE).max_headers(256);
-    let _ = http.serve_connection(TokioIo::new(stream), service).await;
 }
 
 async fn answer(service: S3Service, request: Request<Incoming>) -> Result<HttpResponse, Infallible> {

@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use futures_util::future::join_all;
+use keel_admin::status::FULL_PERCENT;
 use keel_admin::{Operator, Remote};
 use keel_client::{Client, User};
 use keel_proof::limits::CLOCK_TOLERANCE;
@@ -16,7 +17,7 @@ use keel_server::{Folder, space_under};
 use keel_wire::admin::Space;
 use serde_json::json;
 
-use super::status::{FULL_PERCENT, NEEDS_ATTENTION};
+use super::status::NEEDS_ATTENTION;
 use super::{link, words};
 use crate::commands::user::Options;
 use crate::commands::user::desk::Desk;

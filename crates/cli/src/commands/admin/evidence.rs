@@ -5,12 +5,13 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use keel_admin::Exhibit;
+use keel_admin::words::charge;
 use keel_client::Profile;
-use keel_proof::{Ballot, Claim, Directory, Document, Evidence, Roster};
+use keel_proof::{Document, Evidence, Roster};
 use serde_json::json;
 
 use super::console::Console;
-use super::{files, words};
+use super::files;
 use crate::commands::user::show::Line;
 
 /// Proof that a member signed two things that no honest member signs both of.
@@ -62,19 +63,4 @@ fn check(file: &Path, cluster: Option<&Path>) -> Result<()> {
     let evidence = checked.with_context(|| format!("{} proves nothing", file.display()))?;
     say!("Proven, for cluster {}:\n{}", directory.cluster, charge(&directory, &evidence));
     Ok(())
-}
-
-fn charge(directory: &Directory, Evidence { ring, epoch, culprit, claims }: &Evidence) -> String {
-    let ballot = |Ballot { position, head }| {
-        format!("{head:.8} at height {} in view {}", position.height, position.view)
-    };
-    let [one, other] = claims.each_ref().map(|(claim, _)| match *claim {
-        Claim::Vote(_, voted) => format!("a vote for {}", ballot(voted)),
-        Claim::ViewChange { view, lock } => {
-            format!("a change to view {view} that names {}", lock.map_or("no head".into(), ballot))
-        }
-        other => format!("{other:?}"),
-    });
-    let (name, ring) = (directory.server_name(*culprit), words::ring(directory, *ring));
-    format!("{name} signed both {one} and {other}, in epoch {epoch} of {ring}")
 }

@@ -1,13 +1,10 @@
-//! Orders, rings and progress as a person reads them.
+//! Orders and tables as a person reads them.
 
-use std::time::Duration;
-
-use keel_admin::{Progress, Stage};
+pub use keel_admin::words::{ring, stage, used_percent};
 use keel_proof::catalog::Record;
-use keel_proof::{Command, Directory, Member, RingId, Role, Seating, SetOwner, Sitter, Split};
-use keel_wire::admin::Space;
+use keel_proof::{Command, Directory, Member, Role, Seating, SetOwner, Sitter, Split};
 
-use crate::commands::user::show::{date, printable, size};
+use crate::commands::user::show::{date, printable};
 
 /// All that an order would do, since an administrator signs on the strength of this.
 pub fn command(directory: &Directory, command: &Command) -> String {
@@ -93,18 +90,6 @@ fn sitters(directory: &Directory, sitters: impl Iterator<Item = Sitter>) -> Stri
     Vec::from_iter(sitters.map(name)).join(", ")
 }
 
-pub fn ring(directory: &Directory, id: RingId) -> String {
-    format!("ring {id} ({})", home(directory, id))
-}
-
-pub fn home(directory: &Directory, ring: RingId) -> String {
-    match directory.rings.get(&ring.founded()) {
-        _ if ring == RingId::CATALOG => "the catalog".into(),
-        Some(founded) => directory.site_name(founded.members[0].site),
-        None => "unknown".into(),
-    }
-}
-
 pub fn change(directory: &Directory, seating: &Seating) -> String {
     let (ring, joiners) =
         (ring(directory, seating.ring), directory.server_names(seating.joiners().map(|it| it.server)));
@@ -112,36 +97,6 @@ pub fn change(directory: &Directory, seating: &Seating) -> String {
         leavers if leavers.is_empty() => format!("{ring}: add {joiners}"),
         leavers => format!("{ring}: {leavers} -> {joiners}"),
     }
-}
-
-pub fn stage(progress: &Progress) -> String {
-    match progress.stage {
-        Stage::Silent => "does not answer".into(),
-        Stage::Idle => "has not begun".into(),
-        Stage::Copying(copy) => {
-            let left = progress.time_left().map(|left| format!(", about {} left", span(left)));
-            format!(
-                "is copying: {} of {}{}",
-                size(copy.bytes),
-                size(progress.bytes),
-                left.unwrap_or_default()
-            )
-        }
-        Stage::CatchingUp => "is catching up".into(),
-        Stage::Checking => "is checking that it has all content".into(),
-        Stage::Lacking(versions) => format!("lacks the content of {versions} versions"),
-        Stage::AwaitingEpoch => "is ready, and waits for the ring to admit it".into(),
-        Stage::Fenced => "is fenced".into(),
-        Stage::Voting => "votes, and has all content".into(),
-    }
-}
-
-fn span(time: Duration) -> String {
-    humantime::format_duration(Duration::from_secs(time.as_secs())).to_string()
-}
-
-pub fn used_percent(Space { free, total }: Space) -> u64 {
-    (u128::from(total.saturating_sub(free)) * 100 / u128::from(total.max(1))) as u64
 }
 
 pub fn columns(heading: &[&str], rows: impl IntoIterator<Item = Vec<String>>) -> String {

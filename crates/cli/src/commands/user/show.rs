@@ -3,6 +3,7 @@
 use std::io::{self, BufWriter, Write};
 use std::time::{Duration, UNIX_EPOCH};
 
+pub use keel_admin::words::size;
 use keel_client::Certified;
 use keel_proof::{Directory, Outcome, ServerId, Time, Version};
 use serde_json::{Value, json};
@@ -32,10 +33,6 @@ pub fn print(lines: impl IntoIterator<Item = Line>, as_json: bool) -> anyhow::Re
         if as_json { writeln!(out, "{json}")? } else { writeln!(out, "{text}")? }
     }
     Ok(out.flush()?)
-}
-
-pub fn size(bytes: u64) -> String {
-    bytesize::ByteSize(bytes).display().si().to_string()
 }
 
 /// Names come from other people, and must not be able to drive a terminal or fake a line.

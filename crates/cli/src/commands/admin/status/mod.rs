@@ -1,26 +1,22 @@
 //! `keel status`: whether everything is safe, on one screen.
 
-mod judge;
 mod screen;
 
 use std::process::ExitCode;
 use std::time::Duration;
 
 use anyhow::Result;
+use keel_admin::status::{FULL_PERCENT, Severity, Status};
 
 use super::console::{Console, Signing};
 use crate::commands::user::Options;
 use crate::commands::user::show::Line;
-use judge::{Severity, Status};
 
 /// A ring is not saving, as for any command that finds the cluster unavailable.
 const STOPPED: u8 = 5;
 
 /// All work is being saved, but something needs an operator.
 pub const NEEDS_ATTENTION: u8 = 8;
-
-/// Room is needed to take over a lost server's seats.
-pub const FULL_PERCENT: u64 = 85;
 
 /// In the moment when its members change, a ring looks as if it had no quorum. So we look again after this.
 const HANDOVER: Duration = Duration::from_millis(1500);

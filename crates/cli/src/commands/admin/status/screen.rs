@@ -2,9 +2,9 @@
 
 use std::collections::BTreeMap;
 
+use keel_admin::status::{Finding, Machine, Ring, Severity, Status};
 use keel_proof::RingId;
 
-use super::judge::{Finding, Machine, Ring, Severity, Status};
 use crate::commands::admin::words;
 use crate::commands::user::show::size;
 

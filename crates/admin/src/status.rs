@@ -3,12 +3,14 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use keel_admin::{Operator, Progress, Remote, RingSurvey, STOPPED_AFTER, Stage, Stoppage, Survey, Watched};
 use keel_proof::{RingId, Role, Server, ServerId, Time};
 use keel_wire::admin::{Activity, Doubt, Holdings};
 use serde::Serialize;
 
-use crate::commands::admin::words;
+use crate::{Operator, Progress, Remote, RingSurvey, STOPPED_AFTER, Stage, Stoppage, Survey, Watched, words};
+
+/// A disk that is fuller than this has no room to take over a lost server's seats.
+pub const FULL_PERCENT: u64 = 85;
 
 /// A ring certifies a head every second.
 const STALE: Duration = Duration::from_secs(10);

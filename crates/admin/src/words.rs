@@ -1,0 +1,70 @@
+//! Rings, progress and evidence as a person reads them, in a terminal or in a browser.
+
+use std::time::Duration;
+
+use keel_proof::{Ballot, Claim, Directory, Evidence, RingId};
+use keel_wire::admin::Space;
+
+use crate::{Progress, Stage};
+
+pub fn size(bytes: u64) -> String {
+    bytesize::ByteSize(bytes).display().si().to_string()
+}
+
+pub fn ring(directory: &Directory, id: RingId) -> String {
+    format!("ring {id} ({})", home(directory, id))
+}
+
+pub fn home(directory: &Directory, ring: RingId) -> String {
+    match directory.rings.get(&ring.founded()) {
+        _ if ring == RingId::CATALOG => "the catalog".into(),
+        Some(founded) => directory.site_name(founded.members[0].site),
+        None => "unknown".into(),
+    }
+}
+
+pub fn stage(progress: &Progress) -> String {
+    match progress.stage {
+        Stage::Silent => "does not answer".into(),
+        Stage::Idle => "has not begun".into(),
+        Stage::Copying(copy) => {
+            let left = progress.time_left().map(|left| format!(", about {} left", span(left)));
+            format!(
+                "is copying: {} of {}{}",
+                size(copy.bytes),
+                size(progress.bytes),
+                left.unwrap_or_default()
+            )
+        }
+        Stage::CatchingUp => "is catching up".into(),
+        Stage::Checking => "is checking that it has all content".into(),
+        Stage::Lacking(versions) => format!("lacks the content of {versions} versions"),
+        Stage::AwaitingEpoch => "is ready, and waits for the ring to admit it".into(),
+        Stage::Fenced => "is fenced".into(),
+        Stage::Voting => "votes, and has all content".into(),
+    }
+}
+
+fn span(time: Duration) -> String {
+    humantime::format_duration(Duration::from_secs(time.as_secs())).to_string()
+}
+
+pub fn used_percent(Space { free, total }: Space) -> u64 {
+    (u128::from(total.saturating_sub(free)) * 100 / u128::from(total.max(1))) as u64
+}
+
+/// The two statements that a member signed, and that no honest member signs both of.
+pub fn charge(directory: &Directory, Evidence { ring: id, epoch, culprit, claims }: &Evidence) -> String {
+    let ballot = |Ballot { position, head }| {
+        format!("{head:.8} at height {} in view {}", position.height, position.view)
+    };
+    let [one, other] = claims.each_ref().map(|(claim, _)| match *claim {
+        Claim::Vote(_, voted) => format!("a vote for {}", ballot(voted)),
+        Claim::ViewChange { view, lock } => {
+            format!("a change to view {view} that names {}", lock.map_or("no head".into(), ballot))
+        }
+        other => format!("{other:?}"),
+    });
+    let (name, ring) = (directory.server_name(*culprit), ring(directory, *id));
+    format!("{name} signed both {one} and {other}, in epoch {epoch} of {ring}")
+}

@@ -1,0 +1,7 @@
+//! What the S3 gateway and the web site share: an HTTP listener, and the secret by which each knows a user.
+
+mod listener;
+mod secret;
+
+pub use listener::{Listener, Tls};
+pub use secret::secret;

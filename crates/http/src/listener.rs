@@ -1,0 +1,103 @@
+//! Accepts HTTP/1.1 connections, with or without TLS, and bounds their number and their idle time.
+
+use std::io;
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use hyper::body::{Body, Incoming};
+use hyper::service::Service;
+use hyper::{Request, Response};
+use hyper_util::rt::{TokioIo, TokioTimer};
+use keel_client::Error;
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use tokio::net::TcpListener;
+use tokio::sync::Semaphore;
+use tokio_rustls::TlsAcceptor;
+
+/// Further connections wait to be accepted.
+const CONNECTIONS: usize = 1000;
+
+/// How long a connection may go without a request, or take over its handshake.
+const IDLE: Duration = Duration::from_secs(60);
+
+type AnyError = Box<dyn std::error::Error + Send + Sync>;
+
+/// PEM files.
+pub struct Tls {
+    pub certificates: PathBuf,
+    pub key: PathBuf,
+}
+
+pub struct Listener {
+    socket: TcpListener,
+    tls: Option<TlsAcceptor>,
+    url: String,
+}
+
+impl Listener {
+    /// Must be called within a tokio runtime.
+    pub fn bind(address: SocketAddr, tls: Option<&Tls>) -> Result<Self, Error> {
+        let tls = tls.map(Tls::acceptor).transpose()?;
+        let scheme = if tls.is_some() { "https" } else { "http" };
+        let bind = || {
+            let socket = std::net::TcpListener::bind(address)?;
+            socket.set_nonblocking(true)?;
+            let url = format!("{scheme}://{}", socket.local_addr()?);
+            Ok(Self { socket: TcpListener::from_std(socket)?, tls, url })
+        };
+        bind().map_err(Error::io(format!("cannot listen on {address}")))
+    }
+
+    /// With the port that was bound, and with no path.
+    pub fn url(&self) -> &str {
+        &self.url
+    }
+
+    /// Never returns. A connection that breaks is its client's affair.
+    pub async fn serve<S, B>(self, service: S)
+    where
+        S: Service<Request<Incoming>, Response = Response<B>, Future: Send, Error: Into<AnyError>>,
+        S: Clone + Send + 'static,
+        B: Body<Data: Send, Error: Into<AnyError>> + Send + 'static,
+    {
+        let mut http = hyper::server::conn::http1::Builder::new();
+        http.timer(TokioTimer::new()).header_read_timeout(IDLE).max_headers(256);
+        let places = Arc::new(Semaphore::new(CONNECTIONS));
+        while let Ok(place) = Arc::clone(&places).acquire_owned().await {
+            let Ok((stream, _)) = self.socket.accept().await else {
+                // Out of file descriptors, most likely.
+                tokio::time::sleep(Duration::from_millis(100)).await;
+                continue;
+            };
+            _ = stream.set_nodelay(true);
+            let (tls, http, service) = (self.tls.clone(), http.clone(), service.clone());
+            tokio::spawn(async move {
+                let _place = place;
+                let Some(tls) = tls else {
+                    return drop(http.serve_connection(TokioIo::new(stream), service).await);
+                };
+                if let Ok(Ok(stream)) = tokio::time::timeout(IDLE, tls.accept(stream)).await {
+                    _ = http.serve_connection(TokioIo::new(stream), service).await;
+                }
+            });
+        }
+    }
+}
+
+impl Tls {
+    fn acceptor(&self) -> Result<TlsAcceptor, Error> {
+        let load = || -> Result<_, AnyError> {
+            let chain = CertificateDer::pem_file_iter(&self.certificates)?.collect::<Result<_, _>>()?;
+            let key = PrivateKeyDer::from_pem_file(&self.key)?;
+            let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
+            let config = rustls::ServerConfig::builder_with_provider(provider)
+                .with_safe_default_protocol_versions()?;
+            Ok(config.with_no_client_auth().with_single_cert(chain, key)?)
+        };
+        let what = format!("cannot use {} with {}", self.certificates.display(), self.key.display());
+        load().map(|config| Arc::new(config).into()).map_err(io::Error::other).map_err(Error::io(what))
+    }
+}

@@ -1,0 +1,34 @@
+//! A random secret that is kept in a user's profile.
+
+use std::fs;
+use std::io::{self, ErrorKind, Write};
+use std::path::Path;
+
+use keel_client::{Error, Profile};
+
+/// In hex digits.
+const LENGTH: usize = 40;
+
+/// The secret in the profile's file of this name. If there is no such file, it is made now.
+pub fn secret(profile: &Profile, file_name: &str) -> Result<String, Error> {
+    let path = profile.folder().join(file_name);
+    read_or_make(profile.folder(), &path).map_err(Error::io(format!("cannot use {}", path.display())))
+}
+
+/// Of two programs that start at once, both take the secret of the first.
+fn read_or_make(folder: &Path, path: &Path) -> io::Result<String> {
+    if !path.exists() {
+        let mut draft = tempfile::NamedTempFile::new_in(folder)?;
+        writeln!(draft, "{}", hex::encode(&keel_net::entropy().0[..LENGTH / 2]))?;
+        draft.as_file().sync_data()?;
+        match draft.persist_noclobber(path) {
+            Err(failed) if failed.error.kind() != ErrorKind::AlreadyExists => return Err(failed.error),
+            _ => {}
+        }
+    }
+    let secret = fs::read_to_string(path)?.trim().to_owned();
+    if secret.len() < LENGTH {
+        return Err(io::Error::other("the secret is too short; remove the file to get a new one"));
+    }
+    Ok(secret)
+}
