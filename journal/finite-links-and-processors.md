@@ -36,8 +36,8 @@ A price for each kind of message would miss exactly the attacks that matter, in 
 
 | work | µs | from |
 |---|---|---|
-| checking a user's signature | 27 | measured: 33 alone, 21 in sixteens |
-| checking a vote; signing | 10; 19 | measured: 100 for all the votes of a block at f = 2; 19 |
+| checking a signature | 27 | measured: 33 alone, 21 in sixteens |
+| signing | 19 | measured |
 | a hash, and each KiB of it | 0.15, 0.25 | measured: 1.0 for 4 KiB |
 | an edit of the Merkle map | 3 | estimated from 15 to 18 for a save |
 | encoding a KiB | 0.9 | estimated: a cold copy of 4 KiB takes 0.9, and a message is copied several times |
@@ -45,7 +45,7 @@ A price for each kind of message would miss exactly the attacks that matter, in 
 
 Near its limit, the simulated leader's `ring` thread spends 45 µs on a save of 4 KiB (74% of a core that is 8 times slower, at 2,040
 a second). The real one spends 48 when saturated. The simulated ring holds 2,000 a second on those cores and not 2,400, which scales to between 16,000 and 19,200.
-The real leader was estimated to fill at 14,000 to 21,000. We did not adjust the prices after seeing this.
+The real leader was estimated to fill at 14,000 to 21,000. We did not adjust the prices after seeing this. At that time a check of a vote cost 10 µs, with tables that are now deleted.
 
 Each party has its own `Verifier`, or only the first to check a signature would pay. It never forgets, since what the real one evicts
 depends on random hashing, and a seed must replay.

@@ -32,6 +32,7 @@ Each figure is a single run. The variants were switches in one build, which we d
 check is 64 additions: 21 µs in place of 41 alone, and 19 in place of 29 in a quorum. We expected 11. The curve library shows
 only its plain additions, not the vectorised ones. A table takes 640 KiB, so the load's forty labs hold 250 MB more. The
 short cut can only say yes, and all else goes to the ordinary check, so the rule is still ZIP-215.
+**The tables have since been deleted:** 9% of a client's time is not worth curve arithmetic that nobody else has reviewed.
 
 **The head that a link has seen.** The plain way to show readers fewer certificates is to push less often, which delays every
 save's spread. Instead a secondary proves a read under the head that it last showed that link, for up to 250 ms, provided the

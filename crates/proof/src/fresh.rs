@@ -45,7 +45,7 @@ impl Verifier {
             let statement = committee.statement(Claim::Fresh { nonce, position: *position });
             Ok(seal.claim(committee.member(*server)?.voting, &statement.digest()))
         };
-        self.seals(attestations.iter().map(claim).collect::<Result<_, Invalid>>()?)
+        self.signatures(attestations.iter().map(claim).collect::<Result<_, Invalid>>()?)
     }
 
     /// `committee` is the one that `certificate` was verified against.

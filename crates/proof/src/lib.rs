@@ -19,7 +19,6 @@ mod committee;
 mod directory;
 mod document;
 mod evidence;
-mod familiar;
 mod founding;
 mod fresh;
 mod hash;

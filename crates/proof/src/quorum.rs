@@ -73,7 +73,7 @@ impl Verifier {
             let claim = |(server, seal): &(ServerId, Seal)| {
                 Ok(seal.claim(committee.member(*server)?.voting, &digest))
             };
-            self.seals(quorum.votes.iter().map(claim).collect::<Result<_, Invalid>>()?)
+            self.signatures(quorum.votes.iter().map(claim).collect::<Result<_, Invalid>>()?)
         })?;
         Ok(Verified(quorum))
     }

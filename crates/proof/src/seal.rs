@@ -94,6 +94,6 @@ impl Seal {
 
 impl Verifier {
     pub fn seal(&self, key: &PublicKey, statement: &Statement, seal: &Seal) -> Result<(), Invalid> {
-        self.seals(vec![seal.claim(*key, &statement.digest())])
+        self.signatures(vec![seal.claim(*key, &statement.digest())])
     }
 }

@@ -8,7 +8,6 @@ use std::{ops::Deref, sync::Arc};
 
 use quick_cache::sync::Cache;
 
-use crate::familiar::Familiar;
 use crate::keys::ParsedKey;
 use crate::together::{Signed, all_signed};
 use crate::{Epoch, Hash, PublicKey, RingId, SecretKey, ServerId, Signature, Work};
@@ -68,7 +67,6 @@ pub enum Invalid {
 pub struct Verifier {
     good: Arc<Cache<Hash, ()>>,
     keys: Arc<Cache<PublicKey, ParsedKey>>,
-    familiar: Arc<Familiar>,
 }
 
 impl Default for Verifier {
@@ -81,8 +79,7 @@ impl Default for Verifier {
 impl Verifier {
     /// What it forgets beyond this many checks differs from run to run, and so does the [`Work`] of checking again.
     pub fn remembering(checks: usize) -> Self {
-        let (good, keys) = (Arc::new(Cache::new(checks)), Arc::new(Cache::new(1 << 12)));
-        Self { good, keys, familiar: Arc::new(Familiar::new()) }
+        Self { good: Arc::new(Cache::new(checks)), keys: Arc::new(Cache::new(1 << 12)) }
     }
 
     pub fn signature(&self, key: &PublicKey, digest: &Hash, signature: &Signature) -> Result<(), Invalid> {
@@ -93,20 +90,7 @@ impl Verifier {
     pub(crate) fn signatures(&self, mut claims: Vec<Signed>) -> Result<(), Invalid> {
         claims.retain(|claim| !self.remembers(claim));
         Work::count(|work| work.signatures_checked += claims.len() as u64);
-        self.check_and_remember(&claims)
-    }
-
-    /// As [`Self::signatures`], for voting keys, which are few and sign often.
-    pub(crate) fn seals(&self, mut claims: Vec<Signed>) -> Result<(), Invalid> {
-        claims.retain(|claim| !self.remembers(claim));
-        Work::count(|work| work.seals_checked += claims.len() as u64);
-        let (good, open) = self.familiar.sift(claims);
-        good.iter().for_each(|claim| self.remember(claim));
-        self.check_and_remember(&open)
-    }
-
-    fn check_and_remember(&self, claims: &[Signed]) -> Result<(), Invalid> {
-        let are_good = match claims {
+        let are_good = match &claims[..] {
             [] => true,
             [(key, digest, signature)] => {
                 let key = self.keys.get_or_insert_with(key, || key.parse().ok_or(Invalid::Signature))?;

@@ -7,10 +7,8 @@ use std::cell::RefCell;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Work {
-    /// Checks of users' and administrators' signatures. A signature that the verifier remembered is not counted.
+    /// A signature that the verifier remembered is not counted.
     pub signatures_checked: u64,
-    /// The same for the signatures of voting keys, which are cheaper to check.
-    pub seals_checked: u64,
     pub signatures_made: u64,
     pub hashes: u64,
     pub bytes_hashed: u64,

@@ -8,7 +8,6 @@ use keel_proof::Work;
 use crate::world::traffic::size_of;
 
 const SIGNATURE_CHECK_NS: u64 = 27_000;
-const SEAL_CHECK_NS: u64 = 10_000;
 const SIGNING_NS: u64 = 19_000;
 const HASH_NS: u64 = 150;
 const HASHED_KIB_NS: u64 = 250;
@@ -57,9 +56,8 @@ impl Processors {
 }
 
 fn nanoseconds(work: Work) -> u64 {
-    let Work { signatures_checked, seals_checked, signatures_made, hashes, bytes_hashed, map_edits } = work;
+    let Work { signatures_checked, signatures_made, hashes, bytes_hashed, map_edits } = work;
     SIGNATURE_CHECK_NS * signatures_checked
-        + SEAL_CHECK_NS * seals_checked
         + SIGNING_NS * signatures_made
         + HASH_NS * hashes
         + HASHED_KIB_NS * bytes_hashed / 1024
