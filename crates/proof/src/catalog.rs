@@ -123,6 +123,10 @@ impl Project {
         }
     }
 
+    pub fn into_private(self) -> Self {
+        Self { id: self.id.into_private(), ..self }
+    }
+
     /// Refuses a project that the catalog would not take, whatever its state.
     pub fn check(&self) -> Result<(), Invalid> {
         let plain = |c: char| c.is_ascii_lowercase() || c.is_ascii_digit();
@@ -133,7 +137,8 @@ impl Project {
                 "a project's name has 1 to 63 of a-z, 0-9, '.', '_' and '-', and starts with a letter or digit",
             ));
         }
-        if ring == RingId::CATALOG || self.id != ProjectId::new(ring, name, &self.owner, self.salt) {
+        let public_id = ProjectId::new(ring, name, &self.owner, self.salt);
+        if ring == RingId::CATALOG || ![public_id, public_id.into_private()].contains(&self.id) {
             return Err(Invalid::Malformed("a project's id is not made from its name and owner"));
         }
         Ok(())

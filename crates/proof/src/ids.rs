@@ -54,8 +54,8 @@ id!(ServerId(u32));
 pub struct RingId(pub u64);
 
 id!(
-    /// The number of the ring that first held the project, then 96 bits of hash. The prefix is what
-    /// puts the projects of one home in one contiguous range.
+    /// The number of the ring that first held the project, a bit that is set if the project is private, and 95
+    /// bits of hash. The prefix is what puts the projects of one home in one contiguous range.
     ProjectId(u128)
 );
 
@@ -115,6 +115,8 @@ impl ProjectId {
     /// The project whose files are the catalog's records.
     pub const CATALOG: Self = Self(0);
 
+    const PRIVATE: u128 = 1 << 95;
+
     /// The lowest id of the projects that are born in this ring.
     pub fn first_in(ring: RingId) -> Self {
         Self(u128::from(ring.0) << 96)
@@ -129,6 +131,16 @@ impl ProjectId {
     pub fn new(ring: RingId, name: &str, owner: &PublicKey, salt: u64) -> Self {
         let mut low = [0; 16];
         low[4..].copy_from_slice(&Hash::of("keel/project/1", &(name, owner, salt)).0[..12]);
-        Self(Self::first_in(ring).0 | u128::from_be_bytes(low))
+        Self(Self::first_in(ring).0 | u128::from_be_bytes(low) & !Self::PRIVATE)
+    }
+
+    /// Whether clients encrypt the project's files. The id says so, because no server can then hide it.
+    pub fn is_private(self) -> bool {
+        self.0 & Self::PRIVATE != 0
+    }
+
+    /// The id that the project has if it is created private.
+    pub fn into_private(self) -> Self {
+        Self(self.0 | Self::PRIVATE)
     }
 }

@@ -14,6 +14,9 @@ pub const METADATA_BYTES: usize = 4096;
 /// A signed request with its receipts, content aside.
 pub const ENTRY_BYTES: usize = 64 * 1024;
 
+/// One entry of a private project's keyring. A change of key wraps the new key for every member in one entry.
+pub const KEYRING_ENTRY_BYTES: usize = 48 * 1024;
+
 /// The files that one request may move.
 pub const MOVED_FILES: usize = 256;
 

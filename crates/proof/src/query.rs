@@ -57,6 +57,11 @@ pub enum Query {
         key: Key,
         from: PublicKey,
     },
+    /// A page of a project's keyring, from this position on. Only the project's first ring may answer.
+    Keyring {
+        project: ProjectId,
+        from: u64,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -83,6 +88,10 @@ pub enum Found {
     /// `None` if there is no such upload, or it has ended.
     Parts(Option<PartsPage>),
     Uploads(UploadsPage),
+    Keyring {
+        entries: Vec<Blob>,
+        has_more: bool,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -124,7 +133,7 @@ impl Query {
             Self::List { prefix, from, .. } | Self::Uploads { prefix, from: (from, _) } => {
                 Some(Key::new(prefix.project, from.max(&prefix.path)))
             }
-            Self::Right(project, _) => Some(Key::new(*project, "")),
+            Self::Right(project, _) | Self::Keyring { project, .. } => Some(Key::new(*project, "")),
             Self::Outcome(_) => None,
         }
     }
@@ -139,7 +148,7 @@ impl Query {
             | Self::Members { key, .. } => Some(key.project),
             Self::History { key, .. } | Self::List { prefix: key, .. } => Some(key.project),
             Self::Parts { key, .. } | Self::Uploads { prefix: key, .. } => Some(key.project),
-            Self::Right(project, _) => Some(*project),
+            Self::Right(project, _) | Self::Keyring { project, .. } => Some(*project),
             Self::Outcome(_) => None,
         }
     }
@@ -159,6 +168,7 @@ impl Query {
             }
             Self::Outcome(_) => true,
             Self::Right(project, _) => range.meets(*project),
+            Self::Keyring { project, .. } => range.contains(&Key::new(*project, "")),
         }
     }
 }

@@ -11,11 +11,11 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use crate::call::{Action, Call, Effect};
 use crate::catalog::Fact;
 use crate::content::Content;
-use crate::limits::{INLINE_BYTES, METADATA_BYTES, PATH_BYTES};
+use crate::limits::{INLINE_BYTES, KEYRING_ENTRY_BYTES, METADATA_BYTES, PATH_BYTES};
 use crate::removal::{FreezeProof, History};
 use crate::{
-    ClusterId, Epoch, Hash, Invalid, Key, Metadata, Move, OfferedKey, Order, PublicKey, Receipt, RequestId,
-    SecretKey,
+    Blob, ClusterId, Epoch, Hash, Invalid, Key, Metadata, Move, OfferedKey, Order, PublicKey, Receipt,
+    RequestId, SecretKey,
 };
 use crate::{
     Mandate, RingId, Setting, Settings, Signature, Succession, Time, Verified, Verifier, VersionNumber,
@@ -104,6 +104,12 @@ pub enum Op {
     SetOwner(Box<Mandate>),
     /// Moves all of these files, or none.
     Move(Vec<Move>),
+    /// As [`Op::Share`], and appends an entry to the project's keyring, if that ends just before this position.
+    AppendToKeyring {
+        position: u64,
+        entry: Blob,
+        grants: Vec<(PublicKey, Option<Right>)>,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -262,6 +268,9 @@ impl Request {
         }
         if let Op::Move(moves) = &self.op {
             Move::check_shape(moves, &self.key.path)?;
+        }
+        if matches!(&self.op, Op::AppendToKeyring { entry, .. } if entry.len() > KEYRING_ENTRY_BYTES) {
+            return Err(Invalid::Malformed("an entry of a keyring may have at most 48 KiB"));
         }
         let needs_path = match &self.op {
             Op::Save { .. } | Op::Delete { .. } => true,

@@ -169,6 +169,9 @@ impl Execution {
             Op::Move(moves) => return self.move_files(id, request, moves),
             Op::Call(call) => return self.call(id, request, call),
             Op::Share { grants } => self.share(request, grants)?,
+            Op::AppendToKeyring { position, entry, grants } => {
+                self.append_to_keyring(request, *position, entry, grants)?
+            }
             Op::CopyRights { revision, grants } => self.copy_rights(request, *revision, grants)?,
             Op::Configure(changes) => self.configure(request, changes)?,
             Op::CopySettings { revision, settings } => self.copy_settings(request, *revision, *settings)?,

@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 
 use keel_proof::state::Note;
-use keel_proof::{ProjectId, PublicKey, Refusal, Request, Right};
+use keel_proof::{Blob, ProjectId, PublicKey, Refusal, Request, Right};
 
 use crate::execution::{Execution, Step, require};
 
@@ -27,6 +27,22 @@ impl Execution {
     pub(crate) fn share(&mut self, request: &Request, grants: &[(PublicKey, Option<Right>)]) -> Step {
         self.authorize_decision(request)?;
         self.change_rights(request.key.project, grants)
+    }
+
+    /// The ring does not read the entry. Clients check its signature, and skip it if that is not an owner's.
+    pub(crate) fn append_to_keyring(
+        &mut self,
+        request: &Request,
+        position: u64,
+        entry: &Blob,
+        grants: &[(PublicKey, Option<Right>)],
+    ) -> Step {
+        self.authorize_decision(request)?;
+        let project = request.key.project;
+        let follows_an_entry = position == 0 || self.state.has_keyring_entry(project, position - 1)?;
+        require(follows_an_entry && !self.state.has_keyring_entry(project, position)?, Refusal::Outdated)?;
+        self.change_rights(project, grants)?;
+        Ok(self.state.set_keyring_entry(project, position, entry)?)
     }
 
     pub(crate) fn copy_rights(

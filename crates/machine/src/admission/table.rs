@@ -143,7 +143,9 @@ fn to_member(member: Sender, message: &ToMember) -> Row {
 
 fn to_tree(message: &ToTree) -> Row {
     match message {
-        ToTree::Read(read) if matches!(read.query, Query::List { .. } | Query::History { .. }) => {
+        ToTree::Read(read)
+            if matches!(read.query, Query::List { .. } | Query::History { .. } | Query::Keyring { .. }) =>
+        {
             from(Client, SMALL).causes(A_PAGE)
         }
         ToTree::Read(_) | ToTree::ReadChunk { .. } | ToTree::Survey(_) => from(Client, SMALL),

@@ -1,7 +1,7 @@
 //! The answer to each query. The server that proves and the client that verifies both run this code.
 
 use super::schema::{self, OUTCOMES, Part, REVOKED, section};
-use super::uploads;
+use super::{keyring, uploads};
 use crate::limits::{PAGE_ITEMS, PAGE_PROOF_BYTES};
 use crate::map::{Fetch, MissingNode, Reader};
 use crate::{Found, Key, KeyRange, Listed, Outcome, ProjectId, PublicKey, Query, RequestKey, Right};
@@ -22,6 +22,7 @@ pub(super) fn answer(map: &mut Reader<impl Fetch>, range: &KeyRange, query: &Que
         Query::Outcome(request) => outcome(map, request).map(Found::Outcome),
         Query::Right(project, user) => right(map, *project, user).map(Found::Right),
         Query::Members { key, from } => members(map, key.project, from),
+        Query::Keyring { project, from } => keyring::page(map, *project, *from),
         Query::Takeovers(key) => Ok(Found::Takeovers(
             map.get(&section(key.project, Part::Ledger), schema::TAKEOVERS)?.unwrap_or_default(),
         )),

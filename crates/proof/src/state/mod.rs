@@ -4,6 +4,7 @@ mod calls;
 mod changes;
 mod contents;
 mod halves;
+mod keyring;
 mod lookup;
 mod schema;
 mod spot_checks;

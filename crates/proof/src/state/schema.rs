@@ -12,6 +12,7 @@
 //! | a project's ledger | `takeovers` | every `Takeover`, oldest first |
 //! | a project's uploads | path, upload id | `Upload` |
 //! | a project's upload parts | path, upload id, part number | a `Version` with the part's number |
+//! | a project's keyring | position | an entry, as opaque bytes |
 //! | sweeps | when it is due, project | `Sweep` |
 //! | calls | period, hash of author, file and token | `Effect` |
 //!
@@ -41,6 +42,7 @@ pub(super) enum Part {
     Ledger = 3,
     Uploads = 4,
     UploadParts = 5,
+    Keyring = 6,
 }
 
 impl Part {

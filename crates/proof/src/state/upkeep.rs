@@ -68,7 +68,8 @@ impl Changes {
 
     /// Removes a project's rights, versions and uploads, for the price of five removals.
     pub fn clear_project(&mut self, project: ProjectId) -> Result<(), MissingNode> {
-        let parts = [Part::Rights, Part::Files, Part::History, Part::Uploads, Part::UploadParts];
+        let parts =
+            [Part::Rights, Part::Files, Part::History, Part::Uploads, Part::UploadParts, Part::Keyring];
         parts
             .into_iter()
             .try_for_each(|part| self.map.remove_before(&section(project, part), schema::PAST_ALL))

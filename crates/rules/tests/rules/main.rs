@@ -5,6 +5,7 @@ mod calls;
 mod catalog;
 mod files;
 mod imports;
+mod keyrings;
 mod moves;
 mod receipts;
 mod rekeys;

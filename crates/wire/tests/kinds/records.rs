@@ -51,6 +51,7 @@ fn requests(pins: &mut Pins) {
             to: "b".into(),
             replaces: NUMBER,
         }]),
+        Op::AppendToKeyring { position: 1, entry: blob(), grants: vec![(USER, Some(Right::Own))] },
     ]);
     pins.variants([History::MustBeEmpty, History::Erase]);
     pins.variants([Progress::FrozenBelow("path".into()), Progress::Committed]);
@@ -79,6 +80,7 @@ fn requests(pins: &mut Pins) {
         Query::Parts { key: key(), upload: UPLOAD, from: 2, limit: 3 },
         Query::Uploads { prefix: key(), from: ("from".into(), UPLOAD) },
         Query::Members { key: key(), from: USER },
+        Query::Keyring { project: PROJECT, from: 1 },
     ]);
 }
 
