@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use keel_machine::{Action, Instant, Notice, Now, Write};
+use keel_machine::{Action, Instant, Notice, Now, RareEvent, Write};
 use keel_proof::content::ChunkId;
 use keel_proof::{Committee, Hash, RingId, ServerId, Time};
 
@@ -82,7 +82,7 @@ impl Clearance {
             *left = LeftRing::new(Arc::clone(&left.committee), left.rescans + 1, now.instant + RESCAN_PAUSE);
         } else {
             self.rings.remove(&ring);
-            out.push(Action::Notice(Notice::Rare(ring, "deleted its content")));
+            out.push(Action::Notice(Notice::Rare(ring, RareEvent::DeletedRingContent)));
         }
     }
 

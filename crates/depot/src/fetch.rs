@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use keel_machine::flow::BanList;
-use keel_machine::{Action, Instant, Notice};
+use keel_machine::{Action, Instant, Notice, RareEvent};
 use keel_proof::content::ChunkId;
 use keel_proof::{Blob, RingId, ServerId};
 use keel_wire::depot::Transfer;
@@ -175,7 +175,7 @@ impl Fetcher {
         for server in late.map(|(server, _)| *server).collect::<Vec<_>>() {
             let source = &self.sources[&server];
             let ring = source.asked.keys().next().map(|chunk| self.wants[chunk].ring);
-            out.extend(ring.map(|ring| Action::Notice(Notice::Rare(ring, "chunk overdue"))));
+            out.extend(ring.map(|ring| Action::Notice(Notice::Rare(ring, RareEvent::ChunkOverdue))));
             self.shun(now, server, out);
         }
     }

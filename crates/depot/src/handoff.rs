@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use keel_machine::{Action, Instant, Notice};
+use keel_machine::{Action, Instant, Notice, RareEvent};
 use keel_proof::content::ChunkId;
 use keel_proof::{Committee, ServerId};
 use keel_wire::depot::Transfer;
@@ -61,7 +61,7 @@ impl Handoff {
             return taken;
         }
         if self.gives_up_at <= now {
-            out.push(Action::Notice(Notice::Rare(committee.ring, "dropped unfinished uploads")));
+            out.push(Action::Notice(Notice::Rare(committee.ring, RareEvent::DroppedUnfinishedUploads)));
             self.has_given_up = true;
         }
         self.asks_at = now + ASK_EVERY;

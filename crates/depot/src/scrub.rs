@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use keel_machine::{Action, Disk, Event, Instant, Notice, Part, Write};
+use keel_machine::{Action, Disk, Event, Instant, Notice, Part, RareEvent, Write};
 use keel_proof::content::ChunkId;
 use keel_proof::state::Bookmark;
 use keel_proof::{RingId, encode};
@@ -89,7 +89,7 @@ fn read_chunks(now: Instant, after: Option<ChunkId>, yard: &mut Yard, out: &mut 
         let Some(ring) = yard.seats.ring_of(chunk.project) else { continue };
         bytes += kept.size;
         if !yard.shelf.disk.is_sound(&chunk) {
-            out.push(Action::Notice(Notice::Rare(ring, "chunk damaged")));
+            out.push(Action::Notice(Notice::Rare(ring, RareEvent::ChunkDamaged)));
             yard.mend(now, ring, chunk);
         }
     }

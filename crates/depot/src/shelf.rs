@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use keel_machine::{Action, Disk, Instant, Kept, Lease, Leases, Notice, Ticket, Write};
+use keel_machine::{Action, Disk, Instant, Kept, Lease, Leases, Notice, RareEvent, Ticket, Write};
 use keel_proof::content::ChunkId;
 use keel_proof::{Blob, RingId, Time};
 
@@ -75,7 +75,7 @@ impl Shelf {
     /// Call it first in a poll, when the last poll's discards have been carried out.
     pub fn count_discards(&mut self, out: &mut Vec<Action>) {
         let gone = self.discarded.drain(..).filter(|(_, id)| !self.disk.keeps(id));
-        out.extend(gone.map(|(ring, _)| Action::Notice(Notice::Rare(ring, "chunk collected"))));
+        out.extend(gone.map(|(ring, _)| Action::Notice(Notice::Rare(ring, RareEvent::ChunkCollected))));
     }
 
     pub fn sync(&mut self, out: &mut Vec<Action>) -> Ticket {

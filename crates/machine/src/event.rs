@@ -10,7 +10,7 @@ use keel_wire::Tag;
 use keel_wire::admin::{Doubt, Stocktaking};
 
 use crate::admission::KnownUser;
-use crate::{Context, Link, Peer};
+use crate::{Context, Link, Peer, RareEvent};
 
 /// A ring's state at a certified head: all that it takes to answer a query. Clones are cheap.
 #[derive(Clone)]
@@ -83,8 +83,8 @@ pub enum Notice {
     View { ring: RingId, epoch: Epoch, view: View, leader: ServerId },
     /// This member voted for the first time since it started.
     FirstVote(RingId, Epoch),
-    /// Something that does not happen in a healthy ring, by a fixed name.
-    Rare(RingId, &'static str),
+    /// Something that seldom happens in a healthy ring.
+    Rare(RingId, RareEvent),
     /// After [`Event::Stop`]: this server leads no ring, and nothing waits on it.
     SteppedDown,
 }

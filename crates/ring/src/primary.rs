@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use keel_machine::{Action, Context, Event, Input, Instant, Machine, Notice, Now, Peer, Recovered, Write};
+use keel_machine::{
+    Action, Context, Event, Input, Instant, Machine, Notice, Now, Peer, RareEvent, Recovered, Write,
+};
 use keel_proof::{Attestation, Claim, Epoch, Hash, OfferedKey, Receipt, RingId, Seal, VotingKeys};
 use keel_wire::Message;
 use keel_wire::admin::{Doubt, Instruction, Report};
@@ -196,7 +198,7 @@ impl Primary {
         self.seats.trim_recent_blocks();
         if self.seats.have_retired(step) {
             // The key could be stolen later, to make an old epoch pass as current.
-            step.rare(RingId::CATALOG, "erased its key on retiring");
+            step.rare(RingId::CATALOG, RareEvent::ErasedKeyOnRetiring);
             step.change_keys(Keyring::replace_all);
         }
         if step.sealer.keys.drop_unused() {
@@ -235,7 +237,7 @@ impl Primary {
         step.erase_old_keys();
         if self.key_is_new {
             step.sealer.sync_key();
-            step.rare(RingId::CATALOG, "started without a vote log");
+            step.rare(RingId::CATALOG, RareEvent::StartedWithoutVoteLog);
         }
         self.seats.iter().for_each(|seat| seat.introduce(step));
     }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use keel_machine::flow::{BanList, LIAR_BAN};
-use keel_machine::{Action, Context, Instant, Link, Notice, Now, Peer, Write};
+use keel_machine::{Action, Context, Instant, Link, Notice, Now, Peer, RareEvent, Write};
 use keel_proof::{Hash, Invalid, OfferedKey, RingId, ServerId, encode};
 use keel_wire::reply::Reply;
 use keel_wire::ring::Echo;
@@ -118,7 +118,7 @@ impl Step<'_> {
         self.out.push(Action::Send(Peer::Client(link), Message::Reply(tag, reply)));
     }
 
-    pub fn rare(&mut self, ring: RingId, what: &'static str) {
+    pub fn rare(&mut self, ring: RingId, what: RareEvent) {
         self.out.push(Action::Notice(Notice::Rare(ring, what)));
     }
 

@@ -86,6 +86,7 @@ impl Driver {
         let mailbox = world.mailboxes.get(self.part).expect("every part has a mailbox");
         mailbox.run(|input, payer| {
             let now = world.clock.now();
+            world.metrics.on_input(self.part, &input);
             self.machine.handle(now, input, &mut self.actions);
             self.perform();
             let took = world.clock.instant().since(now.instant);

@@ -41,13 +41,14 @@ pub(crate) struct Intake {
 
 impl Inbox for Intake {
     async fn deliver(&self, from: Peer, message: Message, bytes: usize) {
+        self.world.metrics.on_message(from, &message);
         let (account, _turn) = self.take_turn(from, &message, bytes).await;
         let part = Part::of(&message).unwrap_or(Part::Tree);
         let payer = match self.admit(from, account, &message, bytes).await {
             Ok(payer) => payer,
             Err(Refusal::Offence(why)) => return self.blame(part, from, why),
             Err(Refusal::Unexpected) => {
-                self.world.counters.count("messages_unexpected");
+                self.world.metrics.unexpected_messages.inc();
                 return;
             }
         };

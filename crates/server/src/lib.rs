@@ -4,13 +4,13 @@
 //! part's thread hands it to the machine (`driver`), and carries out what the machine asks (`world`).
 
 mod config;
-mod counters;
 mod driver;
 mod error;
 mod folder;
 mod intake;
 mod mailbox;
 mod memory;
+mod metrics;
 mod monitor;
 mod process;
 mod server;
@@ -18,9 +18,9 @@ mod signer;
 mod world;
 
 pub use config::Config;
-pub use counters::Counters;
 pub use error::Error;
 pub use folder::Folder;
 pub use keel_store::space_under;
+pub use metrics::Metrics;
 pub use process::{exit_with_parent, log_to_stderr, raise_file_limit};
 pub use server::{Hooks, Observe, Server, Wrap};

@@ -24,7 +24,7 @@ use crate::process::{
 };
 use crate::signer::Signer;
 use crate::world::World;
-use crate::{Config, Counters, Error, Folder};
+use crate::{Config, Error, Folder, Metrics};
 
 pub type Wrap = Box<dyn Fn(Part, &Context, &Recovered, Box<dyn Machine>) -> Box<dyn Machine>>;
 pub type Observe = Arc<dyn Fn(&Notice) + Send + Sync>;
@@ -77,14 +77,14 @@ impl Server {
         let store = Arc::new(store);
 
         let address = config.listen.as_ref().unwrap_or(&me.address);
-        let (listener, metrics) = (listen(address)?, config.metrics.as_deref().map(listen).transpose()?);
+        let (listener, scrapes) = (listen(address)?, config.metrics.as_deref().map(listen).transpose()?);
         let endpoint = Endpoint::server(directory.cluster, &identity, &me);
         let network =
             Arc::new(Network::new(endpoint, Arc::clone(&directory), hooks.wan).with_buffers(memory.buffers));
         network.limit_clients(most_clients, memory.replies);
         drop(entered);
 
-        let counters = Counters::new(Arc::clone(&network));
+        let metrics = Arc::new(Metrics::new(Arc::clone(&network), scrapes.is_some()));
         let context = Context {
             me: me.id,
             identity,
@@ -96,8 +96,9 @@ impl Server {
             sync_time: config.sync_time(),
         };
         let (monitor, replies) = tokio::sync::mpsc::unbounded_channel();
-        if let Some(listener) = metrics {
-            runtime.spawn(Monitor::new(Arc::clone(&mailboxes), counters.clone(), replies).serve(listener));
+        if let Some(listener) = scrapes {
+            runtime
+                .spawn(Monitor::new(Arc::clone(&mailboxes), Arc::clone(&metrics), replies).serve(listener));
         }
         let world = Arc::new(World {
             me: me.id,
@@ -108,7 +109,7 @@ impl Server {
             mailboxes,
             network: Arc::clone(&network),
             store,
-            counters,
+            metrics,
             observe: hooks.observe,
             monitor,
             stepped_down: Arc::default(),
@@ -130,8 +131,8 @@ impl Server {
         Ok(Self { world, fatal, runtime })
     }
 
-    pub fn counters(&self) -> Counters {
-        self.world.counters.clone()
+    pub fn metrics(&self) -> Arc<Metrics> {
+        Arc::clone(&self.world.metrics)
     }
 
     /// From now on, SIGTERM makes the server hand over its rings and its children, and then end the process.

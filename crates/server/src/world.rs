@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use keel_machine::admission::Admission;
-use keel_machine::{Action, Event, Input, Notice, Part, Peer};
+use keel_machine::{Action, Event, Input, Notice, Part, Peer, RareEvent};
 use keel_net::{Frame, Network};
 use keel_proof::ServerId;
 use keel_store::Store;
@@ -17,7 +17,7 @@ use crate::driver::Clock;
 use crate::mailbox::{Mailboxes, Payer};
 use crate::monitor::MONITOR;
 use crate::signer::Signer;
-use crate::{Counters, Folder, Observe};
+use crate::{Folder, Metrics, Observe};
 
 pub(crate) struct World {
     pub me: ServerId,
@@ -28,7 +28,7 @@ pub(crate) struct World {
     pub network: Arc<Network>,
     pub store: Arc<Store>,
     pub signer: Signer,
-    pub counters: Counters,
+    pub metrics: Arc<Metrics>,
     pub observe: Option<Observe>,
     pub monitor: mpsc::UnboundedSender<Message>,
     pub stepped_down: Arc<Notify>,
@@ -37,6 +37,7 @@ pub(crate) struct World {
 impl World {
     pub fn perform(&self, part: Part, action: Action) {
         self.admission.lock().observe(self.clock.instant(), &action);
+        self.metrics.on_action(part, &action);
         match action {
             Action::Send(MONITOR, message) => drop(self.monitor.send(message)),
             Action::Send(to, message) => self.send([to], &message),
@@ -56,10 +57,7 @@ impl World {
             Action::Sign(key, digest) => self.signer.sign(part, key, digest),
             Action::Notice(Notice::SteppedDown) => self.stepped_down.notify_one(),
             Action::Notice(Notice::Recognised { .. }) => {}
-            Action::Notice(notice) => {
-                self.counters.note(&notice);
-                self.observe.iter().for_each(|observe| observe(&notice));
-            }
+            Action::Notice(notice) => self.observe.iter().for_each(|observe| observe(&notice)),
         }
     }
 
@@ -81,8 +79,8 @@ impl World {
             }
             match encoded.get_or_insert_with(|| Frame::new(message)) {
                 Some(frame) if self.network.send_frame(to, lane, frame.clone()) => {}
-                Some(_) => drop(self.counters.count("messages_dropped")),
-                None => drop(self.counters.count("messages_oversized")),
+                Some(_) => _ = self.metrics.event(RareEvent::DroppedMessage).inc(),
+                None => _ = self.metrics.oversized_messages.inc(),
             }
             // A fellow member may need a batch from us at any moment, with no time for a handshake.
             if let (Peer::Server(member), Message::Ring(ToRing::Pulse(..))) = (to, message) {

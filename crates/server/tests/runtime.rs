@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::{Mutex, mpsc};
 use std::time::Duration;
 
-use keel_machine::{Action, Input, Instant, Machine, Notice, Now, Part, Ticket, Write};
+use keel_machine::{Action, Input, Instant, Machine, Notice, Now, Part, RareEvent, Ticket, Write};
 use keel_net::random_key;
 use keel_proof::{Administrators, Hash, Layout, RingId, Role, SecretKey, ServerId, Site, SiteId, Time};
 use keel_server::{Config, Error, Folder, Hooks, Server};
@@ -37,7 +37,7 @@ impl Machine for Probe {
             self.started = Some(now.instant);
             out.extend([1, 2].map(|byte| Action::Sign(self.key.clone(), Hash([byte; 32]))));
             out.extend([Action::Write(Write::Record(vec![1].into())), Action::Sync(Ticket(7))]);
-            out.push(Action::Notice(Notice::Rare(RingId(0), "probed")));
+            out.push(Action::Notice(Notice::Rare(RingId(0), RareEvent::Resigned)));
         }
     }
 
@@ -104,10 +104,10 @@ fn a_server_signs_in_turn_syncs_keeps_time_and_stops_on_a_panic() {
         ..Hooks::default()
     };
     let server = Server::start(&folder, hooks).unwrap();
-    let counters = server.counters();
+    let metrics = server.metrics();
     assert!(matches!(server.wait(), Error::Panicked(thread) if thread == "ring"));
 
-    assert_eq!(counters.snapshot()["rare.probed"], 1);
+    assert_eq!(metrics.event(RareEvent::Resigned).get(), 1);
     let mut signatures = Vec::new();
     for (after, answer) in answers.try_iter() {
         match answer {

@@ -7,13 +7,15 @@ use std::{fmt, thread};
 
 use parking_lot::Mutex;
 
+use keel_machine::RareEvent;
+
 use crate::{Detail, Faults, Report, Violation, storm};
 
 #[derive(Default)]
 pub struct Summary {
     pub failures: BTreeMap<u64, Violation>,
     /// In how many seeds each rare path was taken.
-    pub rare: BTreeMap<&'static str, u64>,
+    pub rare: BTreeMap<RareEvent, u64>,
     pub updates: usize,
     /// With their seeds.
     recoveries: Vec<(Duration, u64)>,
@@ -52,7 +54,7 @@ impl Summary {
 impl fmt::Display for Summary {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         writeln!(f, "seeds that took each rare path:")?;
-        self.rare.iter().try_for_each(|(what, seeds)| writeln!(f, "{seeds:9} {what}"))?;
+        self.rare.iter().try_for_each(|(what, seeds)| writeln!(f, "{seeds:9} {what:?}"))?;
         let seeds = self.recoveries.len();
         let [(median, _), (p99, _), (most, seed)] = [50, 99, 100].map(|share| {
             self.recoveries.get(seeds.saturating_sub(1) * share / 100).copied().unwrap_or_default()

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use keel_client::core::Recency;
+use keel_machine::RareEvent;
 use keel_proof::catalog::{Fact, Record, User};
 use keel_proof::{Answer, Command, Condition, Op, Order, Outcome, Refusal, RingId, VersionNumber};
 use keel_sim::{Ask, Detail, Node, Shape, Sim, Told, key};
@@ -46,7 +47,7 @@ fn revoke(censored: bool) -> (Option<Outcome>, Option<Outcome>, u64) {
     }
     let save = Ask::Save(sim.file("loot"), vec![1].into(), Condition::Always);
     let by_the_revoked = sim.call(villain as usize, save).outcome();
-    (outcome, by_the_revoked, sim.rare.get("deposed a leader").copied().unwrap_or(0))
+    (outcome, by_the_revoked, sim.rare.get(&RareEvent::DeposedLeader).copied().unwrap_or(0))
 }
 
 #[test]

@@ -8,6 +8,7 @@ use std::time::Duration;
 use keel_adversary::Attack;
 use keel_client::Error;
 use keel_client::core::Recency;
+use keel_machine::RareEvent;
 use keel_proof::content::{Chunk, Content, split};
 use keel_proof::{
     Blob, Condition, Epoch, Hash, Key, Metadata, Op, Outcome, Pass, Receipt, RingId, ServerId, Setting,
@@ -213,7 +214,7 @@ fn an_abandoned_upload_is_collected_by_the_rings_time_and_by_no_clock() {
 
     sim.reconnect();
     sim.set_clock(hasty, 0);
-    assert!(sim.run_until(secs(60), |sim| sim.rare["chunk collected"].is_multiple_of(4)));
+    assert!(sim.run_until(secs(60), |sim| sim.rare[&RareEvent::ChunkCollected].is_multiple_of(4)));
     sim.run_for(secs(30));
     assert_eq!((holders(&sim, &abandoned).len(), holders(&sim, &kept).len()), (0, 4));
     assert_eq!(sim.check(), Ok(()));
@@ -264,7 +265,7 @@ fn the_scrub_mends_chunks_that_nobody_reads() {
     sim.start(HOME);
     assert!(!sim.holds_all(HOME));
     sim.run_for(secs(20));
-    assert!(sim.holds_all(HOME) && sim.rare.contains_key("chunk damaged"));
+    assert!(sim.holds_all(HOME) && sim.rare.contains_key(&RareEvent::ChunkDamaged));
 }
 
 #[test]

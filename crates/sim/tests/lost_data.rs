@@ -6,6 +6,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use keel_depot::Periods;
+use keel_machine::RareEvent;
 use keel_proof::{Condition, Hash, Op, Outcome, RingId, ServerId, Setting};
 use keel_sim::{Ask, Damage, Detail, Node, Shape, Sim};
 use keel_wire::Message;
@@ -13,7 +14,7 @@ use keel_wire::admin::Doubt;
 use keel_wire::depot::{Response, ToDepot};
 
 const HOLDER: ServerId = ServerId(2);
-const FAILED: &str = "found a member without a chunk";
+const FAILED: RareEvent = RareEvent::MemberFailedChallenge;
 
 fn secs(seconds: u64) -> Duration {
     Duration::from_secs(seconds)
@@ -69,7 +70,7 @@ fn a_member_that_dropped_its_chunks_is_found_and_reported_and_mends_itself() {
     sim.drop_chunks(HOLDER);
     sim.run_for(secs(5));
     assert_eq!(doubted(&mut sim, |doubt| doubt.failed > 0), [(HOLDER, 3)]);
-    assert!(sim.rare[FAILED] >= 3 && is_whole_within(&mut sim, 40));
+    assert!(sim.rare[&FAILED] >= 3 && is_whole_within(&mut sim, 40));
 
     sim.run_for(secs(45));
     assert_eq!(doubted(&mut sim, |_| true), []);
@@ -83,7 +84,7 @@ fn a_failed_challenge_wakes_the_scrub() {
     save_files(&mut sim, [64; 200]);
     sim.run_for(secs(15));
     sim.rot_chunks(HOLDER);
-    assert!(is_whole_within(&mut sim, 20) && sim.rare.contains_key("chunk damaged"));
+    assert!(is_whole_within(&mut sim, 20) && sim.rare.contains_key(&RareEvent::ChunkDamaged));
 }
 
 #[test]
@@ -95,7 +96,7 @@ fn a_member_that_ignores_challenges_is_reported() {
     });
     sim.run_for(secs(30));
     assert_eq!(doubted(&mut sim, |doubt| doubt.evasive), [(HOLDER, 3)]);
-    assert!(!sim.rare.contains_key(FAILED));
+    assert!(!sim.rare.contains_key(&FAILED));
 }
 
 #[test]
@@ -110,7 +111,7 @@ fn a_member_that_was_away_is_not_blamed_while_it_catches_up() {
     sim.start(HOLDER);
     assert!(is_whole_within(&mut sim, 30));
     sim.run_for(secs(5));
-    assert!(!sim.rare.contains_key(FAILED));
+    assert!(!sim.rare.contains_key(&FAILED));
 }
 
 #[test]
@@ -131,7 +132,7 @@ fn a_challenger_that_is_behind_blames_nobody_for_what_has_expired() {
     assert!(sim.run_until(secs(120), |_| lacks.get() >= 5));
     sim.reconnect();
     sim.run_for(secs(15));
-    assert!(!sim.rare.contains_key(FAILED));
+    assert!(!sim.rare.contains_key(&FAILED));
 }
 
 #[test]
@@ -159,7 +160,7 @@ fn the_scrub_mends_a_node_that_nobody_reads() {
     sim.run_for(secs(25));
     assert!(sim.drop_nodes_with(HOLDER, "seldom-read") > 0);
     sim.run_for(secs(20));
-    assert_eq!(sim.rare.get("lost a node of the map"), Some(&1));
+    assert_eq!(sim.rare.get(&RareEvent::LostMapNode), Some(&1));
     assert_eq!(sim.check(), Ok(()));
     assert!(sim.drop_nodes_with(HOLDER, "seldom-read") > 0);
 }

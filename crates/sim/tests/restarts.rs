@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use keel_machine::RareEvent;
 use keel_proof::ServerId;
 use keel_sim::{Damage, Detail, Shape, Sim};
 
@@ -21,7 +22,9 @@ fn an_epoch_learnt_from_a_copied_state_outlives_that_state() {
         sim.wipe(server);
         sim.run_for(Duration::from_secs(90));
         sim.start(server);
-        assert!(sim.run_until(Duration::from_secs(20), |sim| sim.rare.contains_key("caught up by a copy")));
+        assert!(
+            sim.run_until(Duration::from_secs(20), |sim| sim.rare.contains_key(&RareEvent::CaughtUpByCopy))
+        );
 
         sim.kill(server);
         start_and_vote(&mut sim, server);
@@ -37,9 +40,11 @@ fn a_new_key_outlives_a_crash_just_after_it_was_asked_for() {
         let (mut sim, server) = (Sim::new(seed, Shape::tolerating(1), Detail::Faults), ServerId(3));
         sim.wipe(server);
         sim.start(server);
-        assert!(sim.run_until(Duration::from_secs(20), |sim| sim.rare.contains_key("entered a new epoch")));
+        assert!(
+            sim.run_until(Duration::from_secs(20), |sim| sim.rare.contains_key(&RareEvent::EnteredEpoch))
+        );
         sim.cut_power(server);
         start_and_vote(&mut sim, server);
-        assert_eq!(sim.rare["started without a vote log"], 1);
+        assert_eq!(sim.rare[&RareEvent::StartedWithoutVoteLog], 1);
     }
 }

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use keel_client::core::Recency;
+use keel_machine::RareEvent;
 use keel_proof::{Blob, Condition, Found, Hash, Move, Op, Outcome, Phase, ServerId, Setting, VersionNumber};
 use keel_sim::{Ask, CallId, Detail, Dice, Node, Shape, Sim, Told};
 use keel_wire::Message;
@@ -167,9 +168,9 @@ fn what_a_slow_copy_has_fetched_is_spared_by_a_census_of_the_old_state() {
         _ => false,
     });
     sim.run_for(secs(25));
-    assert!(!sim.rare.contains_key("caught up by a copy"));
+    assert!(!sim.rare.contains_key(&RareEvent::CaughtUpByCopy));
     sim.reconnect();
-    assert!(sim.run_until(secs(30), |sim| sim.rare.contains_key("caught up by a copy")));
+    assert!(sim.run_until(secs(30), |sim| sim.rare.contains_key(&RareEvent::CaughtUpByCopy)));
     assert!(contents.iter().all(|bytes| holders(&sim, bytes) == 4));
 }
 
@@ -204,7 +205,7 @@ fn churn(seed: u64) -> u64 {
         assert!(matches!(read.told(), Some(Told::Found(_, read)) if read[..] == *bytes), "seed {seed}");
     }
     assert_eq!(sim.check(), Ok(()), "seed {seed}");
-    sim.rare.get("chunk collected").copied().unwrap_or(0)
+    sim.rare.get(&RareEvent::ChunkCollected).copied().unwrap_or(0)
 }
 
 #[test]

@@ -5,6 +5,7 @@ use std::time::Duration;
 use keel_admin::{Error as JobError, Halves, Limits};
 use keel_adversary::Attack;
 use keel_client::core::Recency;
+use keel_machine::RareEvent;
 use keel_proof::{Condition, Found, Key, Listed, Outcome, RingId, ServerId, SiteId, VersionNumber};
 use keel_proof::{Hash, Op, Setting};
 use keel_sim::{Ask, CallId, Detail, Job, Node, Shape, Sim, Told, key};
@@ -133,7 +134,10 @@ fn a_ring_splits_under_load_and_no_save_fails_or_waits_long() {
         let longest = calls.into_iter().map(wait).max().unwrap();
         println!("f = {faults}, {down:?} down: the longest save took {longest:?}");
         assert!(longest < secs(1), "{longest:?}");
-        assert!(!sim.rare.contains_key("caught up by a copy") && !sim.rare.contains_key("deposed a leader"));
+        assert!(
+            !sim.rare.contains_key(&RareEvent::CaughtUpByCopy)
+                && !sim.rare.contains_key(&RareEvent::DeposedLeader)
+        );
         audit(&mut sim, 3);
     }
 }
@@ -178,14 +182,14 @@ fn servers_that_replay_the_undivided_ring_fool_no_reader() {
 #[test]
 fn secondaries_go_on_with_both_halves_without_a_copy() {
     let mut sim = cluster(1, []);
-    let copies = sim.rare["copied a state"];
+    let copies = sim.rare[&RareEvent::CopiedState];
     let offshoot = split(&mut sim, RING, "m");
     for (path, ring) in [("a", RING), ("t", offshoot)] {
         let number = save(&mut sim, 0, path, 100);
         let (found, from, server) = read(&mut sim, 0, path, Recency::NEVER_BACKWARD).unwrap();
         assert_eq!((found, from, sim.shape.primaries().contains(&server)), (number, ring, false));
     }
-    assert_eq!(sim.rare["copied a state"], copies);
+    assert_eq!(sim.rare[&RareEvent::CopiedState], copies);
 }
 
 #[test]
@@ -199,7 +203,7 @@ fn a_power_cut_everywhere_at_any_moment_of_a_split_loses_nothing() {
         sim.shape.servers().into_iter().for_each(|server| sim.cut_power(server));
         sim.shape.servers().into_iter().for_each(|server| sim.start(server));
         FILES.iter().for_each(|path| _ = save(&mut sim, 2, path, 100));
-        assert!(!sim.rare.contains_key("found its disk rolled back"), "at {millis} ms");
+        assert!(!sim.rare.contains_key(&RareEvent::FoundDiskRolledBack), "at {millis} ms");
         audit(&mut sim, 3);
     }
 }

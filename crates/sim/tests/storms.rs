@@ -1,20 +1,21 @@
 //! A fixed batch of seeds. `cargo xtask sim --seed S` tells the story of one that fails.
 
+use keel_machine::RareEvent;
 use keel_sim::{Detail, Faults, batch, storm};
 
 /// If the batch stops reaching one of these, the storms have gone soft.
-const PATHS: [&str; 11] = [
-    "asked for a new voting key",
-    "caught up by a copy",
-    "deposed a leader",
-    "entered a new epoch",
-    "fetched an invalid block",
-    "found its disk rolled back",
-    "joined a view by its votes",
-    "kept evidence",
-    "left a parent that trailed",
-    "split off",
-    "voted again for a handover",
+const PATHS: [RareEvent; 11] = [
+    RareEvent::AskedForNewKey,
+    RareEvent::CaughtUpByCopy,
+    RareEvent::DeposedLeader,
+    RareEvent::EnteredEpoch,
+    RareEvent::FetchedInvalidBlock,
+    RareEvent::FoundDiskRolledBack,
+    RareEvent::JoinedViewByVotes,
+    RareEvent::KeptEvidence,
+    RareEvent::LeftTrailingParent,
+    RareEvent::SplitOff,
+    RareEvent::VotedAgainForHandover,
 ];
 
 fn threads() -> usize {
@@ -26,7 +27,9 @@ fn no_storm_breaks_a_promise() {
     let summary = batch(0..180, Faults::Any, threads(), |_, _| {});
     assert!(summary.failures.is_empty(), "{:#?}", summary.failures);
     assert!(summary.updates >= 180 * 200);
-    PATHS.iter().for_each(|path| assert!(summary.rare.contains_key(path), "no seed {path}:\n{summary}"));
+    PATHS
+        .iter()
+        .for_each(|path| assert!(summary.rare.contains_key(path), "no seed reached {path:?}:\n{summary}"));
 }
 
 #[test]
@@ -41,5 +44,5 @@ fn a_seed_replays_exactly() {
 fn no_forgery_breaks_a_promise_while_rings_split() {
     let summary = batch(0..64, Faults::Forgeries, threads(), |_, _| {});
     assert!(summary.failures.is_empty(), "{:#?}", summary.failures);
-    assert!(summary.rare["split off"] >= 32, "{summary}");
+    assert!(summary.rare[&RareEvent::SplitOff] >= 32, "{summary}");
 }

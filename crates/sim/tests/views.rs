@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use keel_machine::RareEvent;
 use keel_proof::{Condition, Phase, RingId, ServerId};
 use keel_sim::{Ask, Detail, Node, Shape, Sim, Weather};
 use keel_wire::Message;
@@ -37,7 +38,7 @@ fn a_leader_that_restarts_before_its_view_begins_helps_to_give_it_up() {
     let mut sim = Sim::new(0, Shape::tolerating(1), Detail::Faults);
     sim.cut_power(ServerId(1));
     lose(&mut sim, |to, message| to == ServerId(2) && matches!(message, ToMember::ViewChange { .. }));
-    assert!(sim.run_until(Duration::from_secs(5), |sim| sim.rare.get("deposed a leader") == Some(&3)));
+    assert!(sim.run_until(Duration::from_secs(5), |sim| sim.rare.get(&RareEvent::DeposedLeader) == Some(&3)));
     sim.run_for(Duration::from_millis(10));
     sim.kill(ServerId(2));
     sim.start(ServerId(2));
@@ -53,17 +54,17 @@ fn a_member_that_is_alone_in_a_later_view_is_fetched_back() {
     lose(&mut sim, move |to, message| {
         others_complaint(to, message) || matches!(message, ToMember::Propose { .. })
     });
-    assert!(sim.run_until(Duration::from_secs(5), |sim| sim.rare.contains_key("deposed a leader")));
+    assert!(sim.run_until(Duration::from_secs(5), |sim| sim.rare.contains_key(&RareEvent::DeposedLeader)));
     sim.reconnect();
     lose(&mut sim, others_complaint);
     let strayed = sim.now() + Duration::from_millis(10);
     sim.run_for(Duration::from_secs(6));
     assert!(!sim.has_voted_since(stray, strayed));
 
-    let deposed = sim.rare["deposed a leader"];
+    let deposed = sim.rare[&RareEvent::DeposedLeader];
     sim.reconnect();
     assert!(sim.run_until(Duration::from_secs(5), |sim| sim.has_voted_since(stray, strayed)));
-    assert_eq!((sim.leader(RING), sim.rare["deposed a leader"]), (ServerId(1), deposed));
+    assert_eq!((sim.leader(RING), sim.rare[&RareEvent::DeposedLeader]), (ServerId(1), deposed));
     assert_eq!(sim.check(), Ok(()));
 }
 
@@ -189,8 +190,9 @@ fn a_home_member_that_trails_is_not_asked_to_lead() {
     });
     sim.lose(move |_, to, message| to == Node::Server(home) && matches!(message, Message::Tree(_)));
     sim.resume(home);
-    let deposed = |sim: &Sim| sim.rare.get("complained of a view that did not begin").copied();
-    assert!(!sim.run_until(Duration::from_secs(8), |sim| sim.leader(RING) == home || deposed(sim).is_some()));
+    // Each of the four members counts the change of leader that the pause caused.
+    let deposed_again = |sim: &Sim| sim.rare[&RareEvent::DeposedLeader] > 4;
+    assert!(!sim.run_until(Duration::from_secs(8), |sim| sim.leader(RING) == home || deposed_again(sim)));
     sim.reconnect();
     assert!(sim.run_until(Duration::from_secs(5), |sim| sim.leader(RING) == home));
 }
@@ -205,7 +207,7 @@ fn a_leader_that_stops_for_a_moment_keeps_its_place() {
     sim.resume(ServerId(1));
     sim.wait(save);
     sim.run_for(Duration::from_secs(1));
-    assert_eq!(sim.rare.get("deposed a leader"), None);
+    assert_eq!(sim.rare.get(&RareEvent::DeposedLeader), None);
 }
 
 #[test]
@@ -216,7 +218,7 @@ fn a_network_that_is_slower_than_configured_deposes_nobody() {
         sim.ask(0, Ask::Save(sim.file("a"), vec![1].into(), Condition::Always));
         sim.run_for(Duration::from_millis(100));
     }
-    assert_eq!(sim.rare.get("deposed a leader"), None);
+    assert_eq!(sim.rare.get(&RareEvent::DeposedLeader), None);
 }
 
 /// Each stall excuses the leader, and at f = 1 with the leader dead, every other member's complaint is needed.

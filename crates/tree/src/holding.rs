@@ -7,7 +7,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use keel_machine::{Action, Event, Instant, Link, Part, Snapshot, Ticket};
+use keel_machine::{Action, Event, Instant, Link, Part, RareEvent, Snapshot, Ticket};
 use keel_proof::{Attestation, Block, Epoch, Hash, Lineage, RingId, Role, ServerId};
 use keel_rules::{ENTRY_WEIGHT, Error, weight};
 use keel_wire::admin::HeldRing;
@@ -357,7 +357,7 @@ impl Holding {
     /// A follower copies the state again at its parent's next push. A member starts at once, since its ring
     /// part may never touch the lost node, and goes on serving the rest.
     fn on_damage(&mut self, turn: &mut Turn) {
-        turn.rare("lost a node of the map");
+        turn.rare(RareEvent::LostMapNode);
         match &mut self.following {
             Some(following) => {
                 following.parent.mend();

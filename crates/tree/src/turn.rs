@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use keel_machine::admission::KnownUser;
 use keel_machine::flow::{BanList, LIAR_BAN};
-use keel_machine::{Action, Instant, Link, Notice, Now, Peer, Snapshot, Ticket};
+use keel_machine::{Action, Instant, Link, Notice, Now, Peer, RareEvent, Snapshot, Ticket};
 use keel_proof::{Hash, Invalid, RingId, ServerId};
 use keel_wire::reply::{Declined, Reply};
 use keel_wire::tree::{ToHolder, ToTree};
@@ -85,7 +85,7 @@ impl Turn<'_> {
         self.shared.liars.contains(self.now.instant, server)
     }
 
-    pub fn rare(&mut self, what: &'static str) {
+    pub fn rare(&mut self, what: RareEvent) {
         self.out.push(Action::Notice(Notice::Rare(self.ring, what)));
     }
 }

@@ -88,7 +88,7 @@ fn a_cluster_grows_and_shrinks_until_no_founder_is_left() {
     fails(&mut cluster.order(&["remove", "d"]), 1, "still has");
     succeeds(&mut cluster.order(&[&["drain"], &founders[..]].concat()));
     let log = cluster.path("d-1/log");
-    eventually("a leaver lets go", || fs::read_to_string(&log).unwrap().contains("erased its key"));
+    eventually("a leaver lets go", || fs::read_to_string(&log).unwrap().contains("erased_key_on_retiring"));
     succeeds(&mut cluster.order(&[&["remove"], &founders[..]].concat()));
     ["a-1", "b-1", "c-1", "d-1"].iter().for_each(|name| _ = cluster.stop(name, Signal::KILL));
 
@@ -116,6 +116,14 @@ fn status_health_and_metrics_follow_a_restart_and_an_outage() {
         assert!(metrics.contains(&format!("# TYPE {name} ")), "an alert needs {name}");
     }
     assert!(metrics.contains("keel_ring_voting{ring=\"1\"} 1"), "{metrics}");
+    assert!(metrics.contains("keel_events_total{what=\"chunk_damaged\"} 0"), "{metrics}");
+
+    save_as_a_new_user(&cluster);
+    let metrics = ["a-1", "b-1", "c-1", "d-1"].map(|name| cluster.get(name, "/metrics")).concat();
+    for count in ["keel_request_seconds_count{kind=\"save\"} ", "keel_log_sync_seconds_count "] {
+        let mut counts = metrics.lines().filter_map(|line| line.strip_prefix(count));
+        assert!(counts.any(|count| count != "0"), "no server has a {count}in {metrics}");
+    }
 
     // Only a leader resigns, and on a crowded machine a-1 may have been replaced for a while. It leads every fourth view.
     eventually("a-1 leads", || {
@@ -126,7 +134,7 @@ fn status_health_and_metrics_follow_a_restart_and_an_outage() {
     assert!(cluster.stop("a-1", Signal::TERM));
     let log = fs::read_to_string(cluster.path("a-1/log")).unwrap();
     let said: Vec<Value> = log.lines().map(|line| serde_json::from_str(line).unwrap()).collect();
-    assert!(said.iter().any(|line| line["message"] == "resigned" && line["ring"] == "1"), "{log}");
+    assert!(said.iter().any(|line| line["event"] == "resigned" && line["ring"] == "1"), "{log}");
     cluster.await_status(8, "a-1 is not listening");
     let doctor = cluster.keel("nobody", &["doctor", "b-1"]).output().unwrap();
     let said = String::from_utf8_lossy(&doctor.stdout);

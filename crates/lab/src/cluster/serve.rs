@@ -12,7 +12,7 @@ use anyhow::{Context, Result};
 use keel_adversary::{Adversary, Attack, Campaign, Tally};
 use keel_machine::{Notice, Peer};
 use keel_proof::{ServerId, Time};
-use keel_server::{Counters, Folder, Hooks, Server};
+use keel_server::{Folder, Hooks, Metrics, Server};
 use parking_lot::Mutex;
 use rustix::process::{Signal, set_parent_process_death_signal};
 
@@ -59,12 +59,12 @@ pub fn command() -> Result<()> {
     server.stop_on_sigterm();
     tell(&News::Listening);
 
-    let counters = server.counters();
+    let metrics = server.metrics();
     thread::spawn(move || {
         if start_unix_us.is_none() {
             insider.begin(hear().unwrap_or_else(|_| std::process::exit(1)));
         }
-        insider.keep_telling(&counters);
+        insider.keep_telling(&metrics);
     });
     Err(server.wait().into())
 }
@@ -125,11 +125,11 @@ impl Insider {
     }
 
     /// Samples fall on the half seconds of the run's clock, so that none straddles its start.
-    fn keep_telling(&self, counters: &Counters) {
+    fn keep_telling(&self, metrics: &Metrics) {
         let clock = self.clock.wait();
         let usage = || {
-            let counts = counters.snapshot();
-            (Usage::now(counts["bytes_sent"], counts["connections"]), counts["save_content_bytes_sent"])
+            let traffic = metrics.traffic();
+            (Usage::now(traffic.sent(), traffic.connections()), traffic.save_content_sent())
         };
         let news = |(fault, tally, told): &mut (usize, Tally, u64)| {
             let acted = tally.acted();

@@ -14,8 +14,8 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use keel_machine::Instant;
 use keel_machine::flow::RateLimit;
+use keel_machine::{Instant, RareEvent};
 use keel_proof::{RequestKey, Time};
 use keel_rules::Rules;
 
@@ -221,7 +221,7 @@ impl Pacemaker {
             return;
         }
         if self.should_resign(ctx) {
-            ctx.effects.push(Effect::Rare("resigned"));
+            ctx.effects.push(Effect::Rare(RareEvent::Resigned));
             self.complain(ctx, self.view.next());
         } else if let Some(grievance) = self.grievance(ctx, requests) {
             if !self.is_complaining(ctx.now) {
@@ -263,16 +263,16 @@ impl Pacemaker {
     }
 
     /// Why the leader should go, if it should.
-    fn grievance(&mut self, ctx: &mut Ctx, requests: &Requests) -> Option<&'static str> {
+    fn grievance(&mut self, ctx: &mut Ctx, requests: &Requests) -> Option<RareEvent> {
         if self.leader_cheated || ctx.convicted.contains(&self.leader()) {
-            return Some("complained of a leader that cheated");
+            return Some(RareEvent::ComplainedLeaderCheated);
         }
         if self.leader_resigned {
-            return Some("complained of a leader that is gone");
+            return Some(RareEvent::ComplainedLeaderGone);
         }
         let missed_duty = self.missed_duty(ctx, requests);
         let is_throttling = self.is_throttling(ctx, requests);
-        missed_duty.or(is_throttling.then_some("complained of a leader that is busy and does little"))
+        missed_duty.or(is_throttling.then_some(RareEvent::ComplainedLowThroughput))
     }
 
     /// The one formula.
@@ -280,7 +280,7 @@ impl Pacemaker {
         began.max(self.clocks.restarted) + cost + SLACK + ctx.delay.on_a_save(ctx.now, &self.committee)
     }
 
-    fn missed_duty(&mut self, ctx: &mut Ctx, requests: &Requests) -> Option<&'static str> {
+    fn missed_duty(&mut self, ctx: &mut Ctx, requests: &Requests) -> Option<RareEvent> {
         let (now, save_time) = (ctx.now, self.save_time(ctx));
         let last_pulse =
             if self.leader() == self.me { Some(now) } else { self.peers.last_fit(self.leader()) };
@@ -292,9 +292,9 @@ impl Pacemaker {
         };
         let request = self.oldest_deadline(ctx, requests, Class::Guaranteed);
         let duties = [
-            (Some(pulse), "complained of a leader that is gone"),
-            (Some(block), "complained of a leader that certifies nothing"),
-            (request, "complained of a leader that is late"),
+            (Some(pulse), RareEvent::ComplainedLeaderGone),
+            (Some(block), RareEvent::ComplainedNoProgress),
+            (request, RareEvent::ComplainedLeaderLate),
         ];
         let (deadline, grievance) = duties.into_iter().filter_map(|(at, why)| Some((at?, why))).min()?;
 

@@ -21,7 +21,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use keel_machine::flow::BanList;
-use keel_machine::{Context, Instant};
+use keel_machine::{Context, Instant, RareEvent};
 use keel_proof::{Committee, Height, RequestKey, ServerId, View};
 use keel_wire::ring::Progress;
 
@@ -94,7 +94,7 @@ pub(crate) enum Effect {
     /// We have given up the lead of our own will, so the next leader should get our waiting requests early.
     HandOverRequests,
     /// A rare path was taken, which the log and the metrics should show.
-    Rare(&'static str),
+    Rare(RareEvent),
 }
 
 impl Pacemaker {

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use keel_machine::RareEvent;
 use keel_proof::{ServerId, View};
 
 use super::{Ctx, Effect, Pacemaker};
@@ -53,7 +54,7 @@ impl Pacemaker {
         let (leader, successor) = (self.leader(), self.committee.leader(next).server);
         let is_going_home = successor == self.committee.members[0].server && self.home_view(ctx).is_some();
         if !self.takes_in_strays(ctx, next) && !is_going_home && ctx.is_caught_up {
-            ctx.effects.push(Effect::Rare("deposed a leader"));
+            ctx.effects.push(Effect::Rare(RareEvent::DeposedLeader));
             let was_absent =
                 self.leader_resigned || leader == self.me || self.peers.fit_for(ctx.now, leader).is_none();
             let was_negligent = !was_absent || self.leader_cheated;

@@ -19,6 +19,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use keel_machine::RareEvent;
 use keel_proof::{Certificate, Claim, Committee, Epoch, Evidence, Hash, Height, Position, Quorum, ServerId};
 use keel_proof::{Statement, Time, Verified, Verifier, View};
 use keel_wire::ring::{ToMember, Vote};
@@ -107,7 +108,7 @@ pub(crate) enum Event {
     /// Two statements of one member that may conflict. Nothing in them is verified yet.
     Suspected(Box<Evidence>),
     /// A rare path was taken, which the log and the metrics should show.
-    Rare(&'static str),
+    Rare(RareEvent),
 }
 
 impl Pbft {

@@ -12,6 +12,7 @@
 use std::ops::Bound;
 use std::sync::Arc;
 
+use keel_machine::RareEvent;
 use keel_proof::limits::CLOCK_TOLERANCE;
 use keel_proof::{Ballot, Block, Claim, Height, Invalid, Phase, Position, Quorum, ServerId, View};
 use keel_wire::ring::Vote;
@@ -101,7 +102,7 @@ impl Pbft {
             .executed(&base.hash)
             .is_some_and(|base| base.head.handover.is_some() && base.head.epoch == self.committee.epoch);
         if base_ends_epoch && !has_voted_in_view {
-            ctx.effects.events.push(Event::Rare("voted again for a handover"));
+            ctx.effects.events.push(Event::Rare(RareEvent::VotedAgainForHandover));
             self.vote_to_prepare(ctx, base);
         }
     }
@@ -183,7 +184,7 @@ impl Pbft {
             return;
         }
         if quorum.view > self.view() {
-            ctx.effects.events.push(Event::Rare("joined a view by its votes"));
+            ctx.effects.events.push(Event::Rare(RareEvent::JoinedViewByVotes));
             self.leave_for(ctx, quorum.view);
         }
         let prepared = Tip::from(&quorum.head);

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use keel_machine::{Action, Event, Instant, Part, Snapshot};
+use keel_machine::{Action, Event, Instant, Part, RareEvent, Snapshot};
 use keel_proof::{
     Certificate, Epoch, Hash, Height, Invalid, Phase, Quorum, ServerId, Succession, Time, Verified,
 };
@@ -318,7 +318,7 @@ impl Seat {
             let hash = std::mem::replace(&mut next, parcel.block.head.parent);
             self.receive(hash, parcel, fetch.wanted.origin);
         }
-        step.rare(self.ring(), "fetched blocks");
+        step.rare(self.ring(), RareEvent::FetchedBlocks);
         // A peer that feeds us drop by drop is as good as none.
         if count == 0 || bytes < FETCH_BYTES && self.first_missing(Height(u64::MAX), next).is_some() {
             self.try_another_peer();
@@ -331,7 +331,7 @@ impl Seat {
 
     /// A peer gave us a block whose batch or content was wrong.
     pub(super) fn on_bad_block(&mut self, step: &mut Step) {
-        step.rare(self.ring(), "fetched an invalid block");
+        step.rare(self.ring(), RareEvent::FetchedInvalidBlock);
         self.try_another_peer();
     }
 
@@ -350,7 +350,7 @@ impl Seat {
     }
 
     pub(super) fn on_damage(&mut self, step: &mut Step) {
-        step.rare(self.ring(), "found its state damaged");
+        step.rare(self.ring(), RareEvent::FoundStateDamaged);
         self.catch_up.damaged = true;
         self.lead = None;
         self.ask_for_copy(step);
@@ -371,14 +371,14 @@ impl Seat {
         if height < self.chain.height() || height == self.chain.height() && !self.catch_up.damaged {
             return;
         }
-        step.rare(self.ring(), "caught up by a copy");
+        step.rare(self.ring(), RareEvent::CaughtUpByCopy);
         self.jump_to(step, snapshot);
     }
 
     pub(super) fn jump_to(&mut self, step: &mut Step, snapshot: &Snapshot) {
         // More than f liars can fork a ring's epochs. That must not stop this server's other rings.
         if self.lineage.conflicts_with(&snapshot.lineage) {
-            return step.rare(self.ring(), "saw a state from a fork of its epochs");
+            return step.rare(self.ring(), RareEvent::SawForkedEpochs);
         }
         // The candidates were built on the old state. They may be prepared, so they are executed again.
         let candidates = self.chain.take_candidates();

@@ -5,7 +5,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use keel_machine::{Action, Event, Part};
+use keel_machine::{Action, Event, Part, RareEvent};
 use keel_proof::{
     Answer, Block, Certificate, Head, Height, Invalid, Query, RequestKey, Succession, Time, Verified,
 };
@@ -62,7 +62,7 @@ impl Seat {
         let before = self.chain.last().head.time;
         let finals = self.chain.finalize(certificate);
         if finals.is_empty() {
-            return step.rare(self.ring(), "saw a certificate on a fork");
+            return step.rare(self.ring(), RareEvent::SawForkedCertificate);
         }
         let period = |time: Time| u128::from(time.0) / LOG_SPACING.as_micros();
         if !logged && period(before) != period(certificate.head.time) {
@@ -153,7 +153,7 @@ impl Seat {
         let verdict = self.lineage.extend(&step.context.verifier, successions);
         let new = self.lineage.since(old).to_vec();
         let Some(last) = new.last() else { return verdict };
-        step.rare(self.ring(), "entered a new epoch");
+        step.rare(self.ring(), RareEvent::EnteredEpoch);
         for succession in &new {
             step.log(self.ring(), SeatRecord::Succession(succession.clone()));
         }

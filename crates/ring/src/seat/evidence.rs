@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use keel_machine::{Action, Notice, Peer};
+use keel_machine::{Action, Notice, Peer, RareEvent};
 use keel_proof::{Evidence, Invalid, ServerId};
 use keel_wire::ring::ToMember;
 
@@ -48,7 +48,7 @@ impl Seat {
                     ),
                 }));
             }
-            step.rare(self.ring(), "kept evidence");
+            step.rare(self.ring(), RareEvent::KeptEvidence);
             step.log(self.ring(), SeatRecord::Evidence(Box::new(evidence.clone())));
             self.broadcast(step, ToMember::Evidence(Box::new(evidence)));
         }

@@ -11,7 +11,7 @@
 
 use std::time::Duration;
 
-use keel_machine::{Action, Event, Instant, Part, Ticket, Write};
+use keel_machine::{Action, Event, Instant, Part, RareEvent, Ticket, Write};
 use keel_proof::{Entry, Epoch, Head, Mandate, Op, RingId, ServerId};
 use keel_rules::{ENTRY_WEIGHT, weight};
 use keel_wire::admin::Stocktaking;
@@ -127,7 +127,7 @@ impl Seat {
         let recent = step.now.time.since(self.chain.last().head.time) <= JOINER_LAG;
         let logged = step.sealer.is_synced(self.membership.joining_sync);
         if stocked && recent && logged && self.rejoin.is_done() && !self.catch_up.is_copying() {
-            step.rare(self.ring(), "asked to join");
+            step.rare(self.ring(), RareEvent::AskedToJoin);
             let (epoch, voting) = (self.pbft.committee().epoch, step.offer(self.ring()));
             self.ask_for_epoch(step, Op::Join { mandate: Box::new(mandate.clone()), epoch, voting });
         }
@@ -140,7 +140,7 @@ impl Seat {
         if self.membership.left || !without_us || !recent || !self.successors_are_stocked() {
             return;
         }
-        step.rare(self.ring(), "left the ring");
+        step.rare(self.ring(), RareEvent::LeftRing);
         self.membership =
             Membership { left: true, stopping: self.membership.stopping, ..Membership::default() };
         self.chain = Chain::new(genesis(step, &self.lineage));

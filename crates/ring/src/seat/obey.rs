@@ -9,7 +9,7 @@
 
 use std::sync::Arc;
 
-use keel_machine::Context;
+use keel_machine::{Context, RareEvent};
 use keel_proof::{Command, Epoch, Invalid, Op, Quorum, Split, Succession, Verified};
 use keel_wire::admin::{Activity, Instruction, SeatReport};
 
@@ -83,7 +83,7 @@ impl Seat {
 
     fn fence(&mut self, step: &mut Step, epoch: Epoch) {
         if epoch == self.pbft.committee().epoch && !self.pbft.state().fenced {
-            step.rare(self.ring(), "was fenced");
+            step.rare(self.ring(), RareEvent::WasFenced);
             self.agree(step, |pbft, ctx| pbft.fence(ctx));
             self.fence_sync = step.sealer.sync_soon();
         }

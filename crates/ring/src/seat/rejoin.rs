@@ -12,7 +12,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use keel_machine::Instant;
+use keel_machine::{Instant, RareEvent};
 use keel_proof::{Blob, Block, Claim, Entry, Epoch, Hash, Height, Member, Op, Phase, Position, Request};
 use keel_proof::{Seal, ServerId, View};
 use keel_wire::ring::{Standing, ToMember, Update};
@@ -257,7 +257,7 @@ impl Seat {
         if shown.any(|(epoch, claim, seal)| {
             !self.rejoin.remembers(epoch, claim) && self.is_ours(step, epoch, claim, seal)
         }) {
-            step.rare(self.ring(), "found its disk rolled back");
+            step.rare(self.ring(), RareEvent::FoundDiskRolledBack);
             step.change_keys(Keyring::replace_all);
         }
     }
@@ -281,10 +281,10 @@ impl Seat {
         // A key from a backup may come back again, without its later votes. A key that was made since the start cannot,
         // and replacing that key would let one ring withdraw the offers that other rings are about to accept.
         if step.sealer.keys.newest_is_from_log() && self.sat_under_this_key(step) {
-            step.rare(self.ring(), "came back with a retired key");
+            step.rare(self.ring(), RareEvent::CameBackWithRetiredKey);
             step.change_keys(Keyring::add_key);
         }
-        step.rare(self.ring(), "asked for a new voting key");
+        step.rare(self.ring(), RareEvent::AskedForNewKey);
         self.ask_for_epoch(
             step,
             Op::Rekey { epoch: self.pbft.committee().epoch, voting: step.offer(self.ring()) },

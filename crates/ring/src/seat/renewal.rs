@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use keel_machine::RareEvent;
 use keel_proof::state::Note;
 use keel_proof::{OfferedKey, Op, PublicKey, RingId, SecretKey};
 
@@ -15,7 +16,7 @@ impl Seat {
     pub(super) fn renew_key(&self, step: &mut Step) {
         step.sealer.keys.follow(self.me, &self.lineage);
         if self.ring() == RingId::CATALOG && step.sealer.keys.catalog.follow(self.me, &self.lineage) {
-            step.rare(self.ring(), "erased a key of the catalog");
+            step.rare(self.ring(), RareEvent::ErasedCatalogKey);
             step.erase_old_keys();
         }
     }

@@ -8,7 +8,7 @@
 //! - S4. ⚠ The halves of a project share its chunks. So a seat pins all of its own from when it is opened until
 //!   the depot knows its versions.
 
-use keel_machine::{Action, Pinned, Snapshot, Write};
+use keel_machine::{Action, Pinned, RareEvent, Snapshot, Write};
 use keel_proof::{Epoch, Lineage, RingId, Succession, Time};
 use keel_wire::reply::{Declined, Reply};
 
@@ -64,7 +64,7 @@ impl Seat {
         self.pacemaker.inherit(&parent.pacemaker);
         self.membership.stopping = parent.membership.stopping;
         if in_touch {
-            step.rare(self.ring(), "split off");
+            step.rare(self.ring(), RareEvent::SplitOff);
             self.rejoin.skip();
             self.agree(step, |pbft, ctx| pbft.resume(ctx, true));
         }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use keel_machine::{Event, Input};
+use keel_machine::{Event, Input, RareEvent};
 use keel_proof::{Certificate, Epoch, Head, Member, Phase, ServerId, Succession, View};
 use keel_ring::keys_in;
 use keel_wire::admin::{Activity, Stocktaking};
@@ -24,7 +24,7 @@ fn asks_to_join(age: Duration, lacking: u64, disk_is_stuck: bool) -> bool {
     assert_eq!(stage.final_head(), Some(head));
     stage.handle(Input::Event(Event::Counted(RING, Some(Stocktaking { lacking, ..Stocktaking::default() }))));
     stage.run_for(Duration::from_secs(2));
-    stage.noticed("asked to join")
+    stage.noticed(RareEvent::AskedToJoin)
 }
 
 #[test]
@@ -70,7 +70,11 @@ fn m2_m3_a_leaver_keeps_its_data_and_key_until_the_next_epoch_has_a_head_and_all
     [0, 2, 3].into_iter().for_each(|member| stage.pulse(member, stocked));
     stage.answer(&[0], Standing { successions, certificate: Some(certificate), ..stage.standing() });
     stage.run_for(MOMENT);
-    assert!(stage.noticed("entered a new epoch") && !stage.noticed("left the ring") && has_first_key(&stage));
+    assert!(
+        stage.noticed(RareEvent::EnteredEpoch)
+            && !stage.noticed(RareEvent::LeftRing)
+            && has_first_key(&stage)
+    );
 
     let first = Head { epoch: next.epoch, height: last.height.next(), handover: None, ..last };
     stage.peers.rules.committee = next.into();
@@ -79,7 +83,7 @@ fn m2_m3_a_leaver_keeps_its_data_and_key_until_the_next_epoch_has_a_head_and_all
         members.iter().for_each(|member| stage.pulse(*member, stocked));
         stage.answer(&[0], Standing { certificate: certificate.clone(), ..stage.standing() });
         stage.run_for(MOMENT);
-        assert_eq!((stage.noticed("left the ring"), has_first_key(&stage)), (leaves, !leaves));
+        assert_eq!((stage.noticed(RareEvent::LeftRing), has_first_key(&stage)), (leaves, !leaves));
     }
 }
 
@@ -125,7 +129,7 @@ fn a_view_change_that_ends_its_epoch_does_not_count_in_the_next() {
     for member in [0, 2] {
         stage.hear(member, stage.peers.view_change(member, 1, certificate.clone()));
     }
-    assert!(stage.noticed("entered a new epoch"));
+    assert!(stage.noticed(RareEvent::EnteredEpoch));
 
     stage.actions.clear();
     let (epoch, certified) = (Epoch(1), last.height);

@@ -2,14 +2,15 @@
 
 use std::time::Duration;
 
+use keel_machine::RareEvent;
 use keel_proof::Phase::{Commit, Prepare};
 use keel_proof::{Certificate, Hash, View};
 use keel_wire::ring::Standing;
 
 use crate::stage::{MOMENT, Stage};
 
-const ROLLED_BACK: &str = "found its disk rolled back";
-const ASKED: &str = "asked for a new voting key";
+const ROLLED_BACK: RareEvent = RareEvent::FoundDiskRolledBack;
+const ASKED: RareEvent = RareEvent::AskedForNewKey;
 
 #[test]
 fn r1_a_member_neither_votes_nor_attests_until_2f_have_answered_its_own_nonce() {

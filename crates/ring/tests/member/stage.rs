@@ -6,7 +6,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use keel_machine::admission::Admission;
-use keel_machine::{Action, Context, Disk, Event, Input, Instant, Kept, Link, Machine, Notice, Now, Peer};
+use keel_machine::{
+    Action, Context, Disk, Event, Input, Instant, Kept, Link, Machine, Notice, Now, Peer, RareEvent,
+};
 use keel_machine::{Recovered, Ticket, Write};
 use keel_proof::content::ChunkId;
 use keel_proof::map::{MemoryNodes, NodeSource};
@@ -397,7 +399,7 @@ impl Stage {
         })
     }
 
-    pub fn noticed(&self, what: &str) -> bool {
+    pub fn noticed(&self, what: RareEvent) -> bool {
         self.actions.iter().any(|action| matches!(action, Action::Notice(Notice::Rare(_, it)) if *it == what))
     }
 }

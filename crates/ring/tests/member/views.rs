@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use keel_machine::RareEvent;
 use keel_proof::Phase::{Commit, Prepare};
 use keel_proof::{Ballot, Head, Height, View};
 use keel_wire::ring::ToMember;
@@ -145,5 +146,5 @@ fn a_view_whose_base_is_a_handover_votes_for_it_again_however_old_it_is() {
     stage.begin_view(1, stage.lock(0, &handover));
     stage.votes(&[0, 1], Prepare, 1, &handover);
     stage.votes(&[0, 1], Commit, 1, &handover);
-    assert!(stage.noticed("entered a new epoch"));
+    assert!(stage.noticed(RareEvent::EnteredEpoch));
 }

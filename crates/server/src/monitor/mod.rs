@@ -25,7 +25,7 @@ use tokio::sync::{Mutex, Semaphore, mpsc};
 use tokio::time::{sleep, timeout};
 
 use self::pages::Findings;
-use crate::Counters;
+use crate::Metrics;
 use crate::mailbox::Mailboxes;
 
 /// How the machines know the monitor. The network numbers its links from zero.
@@ -37,7 +37,7 @@ const CONNECTION_LIFE: Duration = Duration::from_secs(10);
 
 pub(crate) struct Monitor {
     mailboxes: Arc<Mailboxes>,
-    counters: Counters,
+    metrics: Arc<Metrics>,
     /// With the last tag used. One request asks at a time.
     replies: Mutex<(Tag, mpsc::UnboundedReceiver<Message>)>,
 }
@@ -46,10 +46,10 @@ impl Monitor {
     /// What the machines send to [`MONITOR`] must arrive in `replies`.
     pub fn new(
         mailboxes: Arc<Mailboxes>,
-        counters: Counters,
+        metrics: Arc<Metrics>,
         replies: mpsc::UnboundedReceiver<Message>,
     ) -> Self {
-        Self { mailboxes, counters, replies: Mutex::new((Tag(0), replies)) }
+        Self { mailboxes, metrics, replies: Mutex::new((Tag(0), replies)) }
     }
 
     pub async fn serve(self, listener: TcpListener) {
@@ -71,7 +71,7 @@ impl Monitor {
 
     async fn answer(&self, request: Request<Incoming>) -> Result<Response<String>, Infallible> {
         let (status, text) = match request.uri().path() {
-            "/metrics" => (StatusCode::OK, self.look().await.metrics(&self.counters.snapshot())),
+            "/metrics" => (StatusCode::OK, self.look().await.metrics(&self.metrics)),
             "/health" => match self.look().await.troubles() {
                 troubles if troubles.is_empty() => (StatusCode::OK, "ok\n".into()),
                 troubles => (StatusCode::SERVICE_UNAVAILABLE, troubles.join("\n") + "\n"),

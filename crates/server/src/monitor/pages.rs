@@ -1,10 +1,15 @@
 //! What the monitor's two pages say. `deploy/alerts.yml` depends on the names here.
 
-use std::collections::BTreeMap;
-use std::fmt::{Display, Write};
+use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
+use keel_proof::RingId;
 use keel_wire::admin::{Activity, HeldRing, Holdings, SeatReport};
+use prometheus_client::encoding::prometheus_text;
+use prometheus_client::metrics::gauge::{Atomic, ConstGauge, Gauge};
+use prometheus_client::registry::Registry;
+
+use crate::metrics::{AlwaysListed, Labelled, Metrics};
 
 /// A ring certifies a head every second.
 const STALE: Duration = Duration::from_secs(10);
@@ -14,10 +19,6 @@ pub(super) struct Findings {
     pub seats: Option<Vec<SeatReport>>,
     pub holdings: Option<Holdings>,
 }
-
-/// In Prometheus's text format.
-#[derive(Default)]
-struct Page(String);
 
 impl Findings {
     /// Empty if the server does all that it should, so that the next one may be restarted.
@@ -36,61 +37,25 @@ impl Findings {
         idle.chain(stale).collect()
     }
 
-    pub fn metrics(&self, counts: &BTreeMap<String, u64>) -> String {
-        let mut page = Page::default();
-        let healthy = u8::from(self.troubles().is_empty());
-        page.family("healthy", "gauge", "1 if /health says ok", [(String::new(), healthy)]);
+    /// In Prometheus's text format.
+    pub fn metrics(&self, metrics: &Metrics) -> String {
+        let mut page = Registry::with_prefix("keel");
+        page.register(
+            "healthy",
+            "1 if /health says ok",
+            ConstGauge::new(u64::from(self.troubles().is_empty())),
+        );
         self.of_seats(&mut page);
         self.of_holdings(&mut page);
-        let named = |name: &str| [(String::new(), counts.get(name).copied().unwrap_or(0))];
-        page.family("clients", "gauge", "Connections of clients", named("clients"));
-        page.family("sent_bytes_total", "counter", "Bytes sent on all links", named("bytes_sent"));
-        page.family(
-            "received_bytes_total",
-            "counter",
-            "Bytes received on all links",
-            named("bytes_received"),
-        );
-        page.family("views_total", "counter", "Views begun, in all rings", named("views"));
-        page.family("misbehaved_total", "counter", "Invalid messages from servers", named("misbehaved"));
-        page.family("bad_requests_total", "counter", "Invalid messages from clients", named("bad_requests"));
-        page.family(
-            "dropped_messages_total",
-            "counter",
-            "Messages a link had no room for",
-            named("messages_dropped"),
-        );
-        page.family(
-            "unexpected_messages_total",
-            "counter",
-            "Messages from servers that were refused without blame",
-            named("messages_unexpected"),
-        );
-        let labelled = |prefix, label| {
-            let under =
-                counts.iter().filter_map(move |(name, count)| Some((name.strip_prefix(prefix)?, count)));
-            under.map(move |(value, count)| (format!("{{{label}={value:?}}}"), count))
-        };
-        let failed = labelled("failed_challenges.", "server");
-        page.family(
-            "failed_challenges_total",
-            "counter",
-            "Chunks that another member could not show",
-            failed,
-        );
-        let rare = labelled("rare.", "what");
-        page.family("events_total", "counter", "Things that do not happen in a healthy ring", rare);
-        page.0
+        metrics.register(&mut page);
+        let mut text = String::new();
+        prometheus_text::encode(&mut text, &page).expect("every value can be encoded");
+        text
     }
 
-    fn of_seats(&self, page: &mut Page) {
+    fn of_seats(&self, page: &mut Registry) {
         let mut gauge = |name, help, value: fn(&SeatReport) -> Option<u64>| {
-            page.family(
-                name,
-                "gauge",
-                help,
-                self.seats().filter_map(|it| Some((label(it.ring), value(it)?))),
-            );
+            page.register(name, help, by_ring(self.seats().map(|seat| (seat.ring, value(seat)))));
         };
         gauge("ring_voting", "1 if this server votes in a ring that it sits in or is joining", |seat| {
             Some((seat.activity == Activity::Voting).into())
@@ -110,27 +75,18 @@ impl Findings {
         });
     }
 
-    fn of_holdings(&self, page: &mut Page) {
+    fn of_holdings(&self, page: &mut Registry) {
         let held = || self.holdings.iter().flat_map(|holdings| &holdings.rings);
-        let heights = held().filter_map(|it| Some((label(it.ring), it.served?.0)));
-        page.family("ring_height", "gauge", "Of the head that this server serves", heights);
-        let ages = held().filter_map(|it| Some((label(it.ring), self.age(it)?.as_secs_f64())));
-        page.family("ring_head_age_seconds", "gauge", "Of the head that this server serves", ages);
-        let copies = held().filter_map(|it| Some((label(it.ring), it.copy?.bytes)));
-        page.family("ring_copied_bytes", "gauge", "Of a copy that is under way", copies);
-        let space = self.holdings.as_ref().and_then(|holdings| holdings.space);
-        page.family(
-            "disk_free_bytes",
-            "gauge",
-            "On the data's file system",
-            space.map(|it| (String::new(), it.free)),
-        );
-        page.family(
-            "disk_size_bytes",
-            "gauge",
-            "Of the data's file system",
-            space.map(|it| (String::new(), it.total)),
-        );
+        let heights = held().map(|held| (held.ring, held.served.map(|(height, _)| height.0)));
+        page.register("ring_height", "Of the head that this server serves", by_ring(heights));
+        let ages = held().map(|held| (held.ring, self.age(held).map(|age| age.as_secs_f64())));
+        page.register("ring_head_age_seconds", "Of the head that this server serves", by_ring(ages));
+        let copies = held().map(|held| (held.ring, held.copy.map(|copy| copy.bytes)));
+        page.register("ring_copied_bytes", "Of a copy that is under way", by_ring(copies));
+        if let Some(space) = self.holdings.as_ref().and_then(|holdings| holdings.space) {
+            page.register("disk_free_bytes", "On the data's file system", ConstGauge::new(space.free));
+            page.register("disk_size_bytes", "Of the data's file system", ConstGauge::new(space.total));
+        }
     }
 
     fn seats(&self) -> impl Iterator<Item = &SeatReport> {
@@ -142,21 +98,18 @@ impl Findings {
     }
 }
 
-fn label(ring: impl Display) -> String {
-    format!("{{ring=\"{ring}\"}}")
-}
-
-impl Page {
-    fn family(
-        &mut self,
-        name: &str,
-        kind: &str,
-        help: &str,
-        samples: impl IntoIterator<Item = (String, impl Display)>,
-    ) {
-        _ = writeln!(self.0, "# HELP keel_{name} {help}.\n# TYPE keel_{name} {kind}");
-        for (labels, value) in samples {
-            _ = writeln!(self.0, "keel_{name}{labels} {value}");
+/// A gauge with a sample for each ring whose value is known.
+fn by_ring<N>(
+    values: impl Iterator<Item = (RingId, Option<N>)>,
+) -> AlwaysListed<Labelled<Gauge<N, AtomicU64>>>
+where
+    AtomicU64: Atomic<N>,
+{
+    let family = Labelled::<Gauge<N, AtomicU64>>::default();
+    for (ring, value) in values {
+        if let Some(value) = value {
+            family.get_or_create(&[("ring", ring.to_string())]).set(value);
         }
     }
+    AlwaysListed(family)
 }

@@ -11,6 +11,7 @@ use std::panic::{self, AssertUnwindSafe};
 use std::sync::Once;
 use std::time::Duration;
 
+use keel_machine::RareEvent;
 use keel_proof::{Op, Setting, SiteId};
 
 use crate::check::{Verdict, Violation};
@@ -26,7 +27,7 @@ pub struct Report {
     pub verdict: Verdict,
     pub digest: u64,
     /// The rare paths that servers took, and how often.
-    pub rare: BTreeMap<&'static str, u64>,
+    pub rare: BTreeMap<RareEvent, u64>,
     pub updates: usize,
     /// From the healing until every ring had saved again.
     pub recovery: Duration,

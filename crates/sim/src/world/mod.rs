@@ -22,7 +22,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use keel_client::Error;
-use keel_machine::{Action, Event, Input, Instant, Link, Notice, Now, Part, Peer, Snapshot, Write};
+use keel_machine::{
+    Action, Event, Input, Instant, Link, Notice, Now, Part, Peer, RareEvent, Snapshot, Write,
+};
 use keel_proof::{Block, Directory, Head, Position, ProjectId, RingId, ServerId, Verifier};
 use keel_wire::Message;
 
@@ -70,7 +72,7 @@ pub struct Sim {
     pub history: History,
     pub dice: Dice,
     /// How often each rare path was taken.
-    pub rare: BTreeMap<&'static str, u64>,
+    pub rare: BTreeMap<RareEvent, u64>,
     /// The checkers' own. Each run of a server has another, and so has each user.
     verifier: Verifier,
     agenda: Agenda<Happening>,
@@ -229,7 +231,7 @@ impl Sim {
             }
             Notice::FailedChallenge(ring, member) => {
                 self.say(Detail::Faults, format_args!("s{server} ring {ring}: s{member} failed a challenge"));
-                *self.rare.entry("found a member without a chunk").or_default() += 1;
+                *self.rare.entry(RareEvent::MemberFailedChallenge).or_default() += 1;
             }
             Notice::Recognised { .. } => {}
             Notice::SteppedDown => self.kill(server),

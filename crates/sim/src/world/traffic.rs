@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use keel_machine::Peer;
+use keel_machine::{Peer, RareEvent};
 use keel_proof::{Role, SiteId};
 use keel_wire::reply::Reply;
 use keel_wire::{Lane, Message};
@@ -57,7 +57,7 @@ impl Sim {
         let (bytes, mut outcomes) = (size_of(&envelope.message), Vec::new());
         self.copies.count(&envelope.message, &self.witness);
         if !links.send(self.agenda.now, route, bytes, (envelope, late), &mut outcomes) {
-            *self.rare.entry("dropped a message at a full outbox").or_default() += 1;
+            *self.rare.entry(RareEvent::DroppedMessage).or_default() += 1;
         }
         self.plan(outcomes);
     }

@@ -6,6 +6,7 @@ use keel_admin::Exhibit;
 use keel_adversary::Attack;
 use keel_client::Error;
 use keel_client::core::Recency;
+use keel_machine::RareEvent;
 use keel_proof::{Condition, Document, Outcome, ServerId};
 use keel_sim::{Ask, Detail, Node, Shape, Sim};
 use keel_wire::Message;
@@ -19,7 +20,7 @@ fn evidence_against_an_equivocator_outlives_a_restart_and_verifies() {
     let mut sim = cluster(1, []);
     let liar = sim.leader(RING);
     sim.attack(&[liar], Attack::Equivocate);
-    keep_saving(&mut sim, &[100], |sim| sim.rare.get("kept evidence") >= Some(&3));
+    keep_saving(&mut sim, &[100], |sim| sim.rare.get(&RareEvent::KeptEvidence) >= Some(&3));
     // Past a checkpoint, which forgets the log's old records.
     sim.run_for(secs(25));
     sim.shape.servers().into_iter().for_each(|server| sim.cut_power(server));
@@ -112,7 +113,7 @@ fn the_children_of_a_server_that_stops_have_left_it_by_then() {
         sim.now() > began + secs(4)
     });
     assert!(!sim.is_running(parent));
-    assert_eq!(sim.rare.get("left a parent that trailed"), None);
+    assert_eq!(sim.rare.get(&RareEvent::LeftTrailingParent), None);
     for read in reads {
         let call = sim.wait(read);
         let (ended, told) = call.ended.as_ref().unwrap();

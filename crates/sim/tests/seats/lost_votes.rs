@@ -10,6 +10,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use keel_client::core::Recency;
+use keel_machine::RareEvent;
 use keel_proof::{Certificate, Charter, Command, Condition, Epoch, Hash, Head, Key, Mandate, Order, Outcome};
 use keel_proof::{Phase, Quorum, RingId, Seal, ServerId, SiteId, Split, Succession, Time, View};
 use keel_sim::{Ask, Detail, Node, Shape, Sim, Told, key};
@@ -47,8 +48,8 @@ fn show_parents_vote(offshoot: RingId, successions: Vec<Succession>, vote: Vote)
 #[track_caller]
 fn assert_unharmed(sim: &mut Sim) {
     sim.run_for(secs(120));
-    assert_eq!(sim.rare.get("found its disk rolled back"), None);
-    assert_eq!(sim.rare.get("asked for a new voting key"), None);
+    assert_eq!(sim.rare.get(&RareEvent::FoundDiskRolledBack), None);
+    assert_eq!(sim.rare.get(&RareEvent::AskedForNewKey), None);
     assert!(save_in(sim, 0, "z").is_some() && save_in(sim, 1, "unrelated").is_some());
 }
 
@@ -217,7 +218,7 @@ fn a_member_that_one_ring_shows_a_lost_vote_signs_nothing_more_under_its_old_key
         _ => false,
     });
     sim.start(restored);
-    assert!(sim.run_until(JOB, |sim| sim.rare.contains_key("found its disk rolled back")));
+    assert!(sim.run_until(JOB, |sim| sim.rare.contains_key(&RareEvent::FoundDiskRolledBack)));
     votes.take();
     sim.run_for(secs(5));
     assert!(save_in(&mut sim, 0, "c").is_some() && save_in(&mut sim, 1, "c").is_some());

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use keel_admin::Error as JobError;
 use keel_client::core::Recency;
+use keel_machine::RareEvent;
 use keel_proof::VersionNumber;
 use keel_proof::{Blob, Certificate, Claim, Head, Outcome, Phase, Quorum, RingId, Seal, ServerId};
 use keel_sim::{Ask, CallId, DAWN, Node, Sim, Told, key};
@@ -29,10 +30,10 @@ fn the_leaders_seats_move_under_load_and_its_data_goes_with_them() {
         println!("f = {faults}: the longest wait was {:?}", keep_saving(&mut sim, &[100, LARGE], over));
         sim.run_for(secs(3));
 
-        assert!(sim.rare["caught up by a copy"] > 0);
+        assert!(sim.rare[&RareEvent::CaughtUpByCopy] > 0);
         assert!(sim.shape.rings().iter().all(|ring| sim.members(*ring).contains(&joiner)));
         assert!(sim.holds_all(joiner) && sim.holds_nothing_of(leaver, sim.projects[0]));
-        assert_eq!(sim.rare["erased its key on retiring"], 1);
+        assert_eq!(sim.rare[&RareEvent::ErasedKeyOnRetiring], 1);
         let latest = save(&mut sim, 0, 100);
         audit(&mut sim, latest);
     }
@@ -129,7 +130,7 @@ fn more_than_f_members_cannot_leave_at_once() {
         moves[0].seating.to = moves[3].seating.to.clone();
         operator.carry_out(&vec![key("administrator", 0)], &moves[..1], |_| {}).await
     });
-    assert!(sim.finish(&job, secs(10)).is_none() && sim.rare["asked to join"] > 4);
+    assert!(sim.finish(&job, secs(10)).is_none() && sim.rare[&RareEvent::AskedToJoin] > 4);
     assert_eq!(sim.members(RingId::CATALOG), servers(0..4));
 }
 

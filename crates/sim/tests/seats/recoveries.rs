@@ -9,6 +9,7 @@ use keel_admin::{Authority, Error as JobError, Stoppage};
 use keel_adversary::Attack;
 use keel_client::Error;
 use keel_client::core::Recency;
+use keel_machine::RareEvent;
 use keel_proof::{Command, Hash, Head, Op, Order, Phase, RingId, ServerId, VersionNumber};
 use keel_sim::{Damage, Node, Sim, key};
 use keel_wire::Message;
@@ -263,7 +264,7 @@ fn a_recovery_takes_the_data_of_members_that_have_their_logs_and_no_keys() {
     backups.iter().for_each(|backup| sim.roll_back(backup));
     restored.iter().for_each(|server| sim.start(*server));
     sim.run_for(secs(5));
-    assert_eq!(sim.rare["found its disk rolled back"], 2);
+    assert_eq!(sim.rare[&RareEvent::FoundDiskRolledBack], 2);
     let survey = sim.operate(async |operator| operator.survey().await);
     assert!(sim.finish(&survey, JOB).unwrap().rings.values().all(|ring| ring.keyless(&[]) == restored));
     lost.iter().for_each(|server| sim.cut_power(*server));
@@ -283,7 +284,7 @@ fn a_recovery_goes_on_from_the_checkpoint_of_a_member_that_has_lost_its_log() {
     (0..20).for_each(|_| sim.damage(damaged, Damage::Log));
     sim.start(damaged);
     sim.run_for(secs(1));
-    assert_eq!(sim.rare["started without a vote log"], 1);
+    assert_eq!(sim.rare[&RareEvent::StartedWithoutVoteLog], 1);
     let job =
         sim.operate(async move |operator| operator.plan_recovery(&operator.survey().await, &lost).await);
     let plan = sim.finish(&job, JOB).unwrap().remove(&RING).unwrap().unwrap();

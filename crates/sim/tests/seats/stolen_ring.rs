@@ -5,6 +5,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use keel_client::core::Recency;
+use keel_machine::RareEvent;
 use keel_proof::*;
 use keel_sim::{Ask, Detail, Node, Shape, Sim, key};
 use keel_wire::Message;
@@ -133,7 +134,7 @@ fn no_handover_of_one_ring_stops_its_members_in_another() {
         let handover = forge(&stolen, height, &[next], None);
         (1..4).for_each(|victim| show(&mut sim, ServerId(victim), handover.clone()));
         sim.run_for(secs(30));
-        assert!(sim.rare.contains_key("entered a new epoch"));
+        assert!(sim.rare.contains_key(&RareEvent::EnteredEpoch));
         assert_eq!(save(&mut sim, 0, 100), VersionNumber(2));
         assert_eq!(sim.committee(RING).epoch, Epoch(0));
     }

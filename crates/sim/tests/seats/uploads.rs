@@ -1,5 +1,6 @@
 //! An upload that is under way while its ring moves. Its writer cannot send a chunk twice, as from a pipe.
 
+use keel_machine::RareEvent;
 use keel_proof::content::{ChunkId, Content, split};
 use keel_proof::{Condition, Epoch, Metadata, Op, Pass, ServerId};
 use keel_sim::{Ask, Node, Sim, key};
@@ -74,7 +75,7 @@ fn a_leaver_does_not_wait_for_ever_to_hand_an_upload_off() {
     upload(&mut sim);
     lose_handoffs(&mut sim);
     replace(&mut sim, servers([2]));
-    assert!(sim.run_until(secs(70), |sim| sim.rare.contains_key("dropped unfinished uploads")));
+    assert!(sim.run_until(secs(70), |sim| sim.rare.contains_key(&RareEvent::DroppedUnfinishedUploads)));
     sim.run_for(secs(1));
     assert!(sim.holds_nothing_of(ServerId(2), sim.projects[0]));
 }

@@ -15,7 +15,7 @@ mod window;
 
 use std::time::Duration;
 
-use keel_machine::{Action, Instant, Pinned, Snapshot, Ticket, Write};
+use keel_machine::{Action, Instant, Pinned, RareEvent, Snapshot, Ticket, Write};
 use keel_proof::content::ChunkId;
 use keel_proof::state::State;
 use keel_proof::{Blob, Epoch, Hash, Head, Height, Invalid, Lineage, ServerId, Succession, Time};
@@ -73,7 +73,7 @@ impl Transfer {
         let base = held.filter(|_| !damaged).and_then(|held| base_of(&held.state));
         let floor = held.map(|held| progress(&held.certificate.head)).unwrap_or_default();
         let stage = ask_for_offers(turn, &sources, &lineage);
-        turn.rare("copied a state");
+        turn.rare(RareEvent::CopiedState);
         let began = turn.now.instant;
         Self {
             sources,
@@ -117,7 +117,7 @@ impl Transfer {
     }
 
     fn drop_source(&mut self, turn: &mut Turn, source: ServerId, offence: Offence) {
-        turn.rare("dropped the source of a copy");
+        turn.rare(RareEvent::DroppedCopySource);
         self.sources.retain(|other| *other != source);
         if self.sources.is_empty() {
             self.stage = Stage::Failed(offence);

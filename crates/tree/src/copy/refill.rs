@@ -8,7 +8,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use keel_machine::{Action, Event, Instant, Part, Write};
+use keel_machine::{Action, Event, Instant, Part, RareEvent, Write};
 use keel_proof::content::{ChunkId, Content, DistinctWalk, Visited};
 use keel_proof::{Blob, Committee, KeyRange, ProjectId, ServerId};
 use keel_wire::tree::Purpose;
@@ -180,7 +180,7 @@ impl Refill {
         if unanswered.len() > faults || !unanswered.iter().all(is_silent) {
             return waiters.into_iter().for_each(|wanted| self.pulls.want(turn.now.instant, chunk, wanted));
         }
-        turn.rare("no member has a chunk");
+        turn.rare(RareEvent::NoMemberHasChunk);
         turn.out.push(Action::Tell(Part::Depot, Event::Lacking(turn.ring, chunk)));
         for Wanted { bytes, parked, .. } in waiters {
             // Denials fill no link. A narrow window would wait out the silent members for each two chunks in turn.

@@ -10,8 +10,8 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use keel_machine::Instant;
 use keel_machine::flow::BanList;
+use keel_machine::{Instant, RareEvent};
 use keel_proof::{Head, Height, Lineage, ServerId};
 use keel_wire::tree::{Tip, ToHolder};
 
@@ -119,7 +119,7 @@ impl Parent {
             self.probation_ends = turn.after(PROBATION);
         }
         if self.gaps >= GAPS && self.is_strict(turn) {
-            turn.rare("left a parent that skipped pushes");
+            turn.rare(RareEvent::LeftSkippingParent);
             self.unsettle(turn);
             self.leave(turn, Offence::Skipped);
         }
@@ -286,7 +286,7 @@ impl Parent {
         match verify_tip(&turn.place.context.verifier, lineage, tip) {
             Ok((newer, _)) => {
                 *lineage = newer;
-                turn.rare("left a parent that trailed");
+                turn.rare(RareEvent::LeftTrailingParent);
                 let skipped = self.gaps > 0 && !turn.passed(self.probation_ends);
                 self.shun(turn, self.server, if skipped { Offence::Skipped } else { Offence::Slow });
                 self.adopt(witness);

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use keel_machine::{Event, Notice};
+use keel_machine::{Event, Notice, RareEvent};
 use keel_proof::catalog::Record;
 use keel_proof::*;
 use keel_wire::tree::ToHolder;
@@ -94,9 +94,12 @@ fn a_parent_that_withholds_or_trails_is_left_within_three_seconds() {
 #[test]
 fn a_parent_that_always_trails_a_little_or_skips_pushes_is_left_too() {
     let skip = |push: &mut keel_wire::tree::Push| (push.tip.certificate.head.hash().0[0] < 128).then_some(0);
-    for (world, moves) in [(survives(|_| Some(300)), "trailed"), (survives(skip), "skipped pushes")] {
-        let left =
-            |(_, notice): &(_, Notice)| matches!(notice, Notice::Rare(RING, why) if why.ends_with(moves));
+    let cases = [
+        (survives(|_| Some(300)), RareEvent::LeftTrailingParent),
+        (survives(skip), RareEvent::LeftSkippingParent),
+    ];
+    for (world, moves) in cases {
+        let left = |(_, notice): &(_, Notice)| matches!(notice, Notice::Rare(RING, why) if *why == moves);
         assert!(world.iter().all(|world| world.notices.iter().any(left)), "{moves}");
     }
 }
@@ -110,12 +113,10 @@ fn one_slow_moment_moves_nobody() {
     world.run_busy(ms(100));
     world.silence(&[]);
     world.run_busy(ms(3000));
-    assert!(
-        !world
-            .notices
-            .iter()
-            .any(|(_, notice)| matches!(notice, Notice::Rare(RING, why) if why.starts_with("left")))
-    );
+    assert!(!world.notices.iter().any(|(_, notice)| matches!(
+        notice,
+        Notice::Rare(RING, RareEvent::LeftTrailingParent | RareEvent::LeftSkippingParent)
+    )));
 }
 
 #[test]
@@ -196,7 +197,7 @@ fn followers_settle_down_when_every_parent_is_slow() {
     });
     world.run_busy(ms(30_000));
     let moved =
-        |(_, notice): &&(_, Notice)| matches!(notice, Notice::Rare(RING, "left a parent that trailed"));
+        |(_, notice): &&(_, Notice)| matches!(notice, Notice::Rare(RING, RareEvent::LeftTrailingParent));
     let moves = world.notices.iter().filter(moved).count();
     assert!(moves <= 5 * 8, "{moves} moves by five followers");
 }
