@@ -165,7 +165,7 @@ impl Machine for Depot {
                 self.census.on_synced(ticket, out);
             }
             Input::Gone(link) => self.intake.on_gone(link),
-            Input::Message(..) | Input::Checkpointed(_) | Input::Signed(_) => {}
+            Input::Message(..) | Input::Checkpointed(_) | Input::Prefetched(_) | Input::Signed(_) => {}
         }
     }
 

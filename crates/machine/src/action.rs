@@ -4,7 +4,7 @@ use keel_proof::content::ChunkId;
 use keel_proof::{Blob, Hash, KeyRange, RingId, SecretKey, ServerId, Time};
 use keel_wire::Message;
 
-use crate::{Event, Lease, Notice, Part, Peer, Snapshot};
+use crate::{Event, Lease, Lookup, Notice, Part, Peer, Snapshot};
 
 #[derive(Clone)]
 pub enum Action {
@@ -20,12 +20,15 @@ pub enum Action {
     /// Stores these states as their rings' latest, and is answered by `Checkpointed` once that and this
     /// part's earlier writes are durable. A ring's checkpoint never moves to a lower epoch, or down within one.
     Checkpoint(Ticket, Vec<Snapshot>),
+    /// Runs these lookups side by side, on other threads. Answered by `Prefetched`, for this ticket alone.
+    Prefetch(Ticket, Vec<Lookup>),
     /// Answered by `Signed`. A server makes one signature at a time.
     Sign(SecretKey, Hash),
     Notice(Notice),
 }
 
-/// A part's own rising number for a sync or a checkpoint. An answer covers the lower ones of its kind.
+/// A part's own rising number for a sync, a checkpoint or a prefetch. The answer to a sync or a checkpoint covers the
+/// lower ones of its kind.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Ticket(pub u64);
 

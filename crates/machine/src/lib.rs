@@ -2,7 +2,8 @@
 //!
 //! A server is up to three machines, its [`Part`]s. The real server runs them side by side, the simulator
 //! runs them in turn, and an adversary wraps them. Reads of the [`Disk`] are the one thing that a
-//! machine does for itself: what is read is named by its hash, so it cannot change an answer.
+//! machine does for itself: what is read is named by its hash, so it cannot change an answer. A
+//! [`Prefetcher`] keeps those reads from waiting for the device.
 //!
 //! Whoever asks servers that may be slow, as clients and secondaries do, keeps [`Hedges`] and each one's [`Standing`].
 //! [`Turns`] is the fair queue that servers and clients share, and [`Worst`] their memory of delays.
@@ -16,6 +17,7 @@ mod event;
 pub mod flow;
 mod hedges;
 mod lease;
+mod prefetch;
 mod rare_event;
 mod standing;
 mod turns;
@@ -35,6 +37,7 @@ pub use event::{Event, Notice, Snapshot};
 pub use hedges::{HedgeTimer, Hedges};
 pub use keel_wire::admin::Space;
 pub use lease::{Lease, Leases};
+pub use prefetch::{Lookup, Prefetcher};
 pub use rare_event::RareEvent;
 pub use standing::Standing;
 pub use turns::{GroupTurns, Turns};
@@ -69,6 +72,8 @@ pub enum Input {
     Event(Event),
     Synced(Ticket),
     Checkpointed(Ticket),
+    /// Prefetches finish in any order.
+    Prefetched(Ticket),
     /// Signatures come back in the order in which they were asked for.
     Signed(Signature),
 }
@@ -145,6 +150,19 @@ pub trait Disk: Send + Sync {
 
     /// Whether so little space is left that new content should be declined.
     fn nearly_full(&self) -> bool;
+
+    /// Whether reads have lately had to wait for the device. Only then is prefetching worth its cost.
+    fn is_cold(&self) -> bool {
+        false
+    }
+
+    /// Runs a lookup as far as it gets without waiting for the device, and tells whether it got to its end.
+    fn try_in_memory(&self, _: &Lookup) -> bool {
+        true
+    }
+
+    /// Runs lookups side by side, and returns after the last. It is for recovery, when nothing else can go on.
+    fn prefetch_and_wait(&self, _: Vec<Lookup>) {}
 
     /// For operators. `None` if the disk cannot tell.
     fn space(&self) -> Option<Space> {

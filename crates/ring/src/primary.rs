@@ -9,7 +9,7 @@ use keel_proof::{Attestation, Claim, Epoch, Hash, OfferedKey, Receipt, RingId, S
 use keel_wire::Message;
 use keel_wire::admin::{Doubt, Instruction, Report};
 use keel_wire::reply::{Declined, Reply};
-use keel_wire::ring::{ToMember, ToRing};
+use keel_wire::ring::{Asker, ToMember, ToRing};
 use keel_wire::tree::ToTree;
 
 use crate::checkpoint::Checkpoints;
@@ -17,7 +17,7 @@ use crate::keyring::{Keyring, Seeds};
 use crate::pulse;
 use crate::record::Log;
 use crate::sealer::{Audience, Pledge, Sealer};
-use crate::seat::{Opens, Seat, check_order};
+use crate::seat::{Opens, Prefetching, Seat, check_order};
 use crate::seats::Seats;
 use crate::step::{Shared, Step};
 
@@ -80,6 +80,36 @@ impl Primary {
             started: false,
             pins,
             doubts: Vec::new(),
+        }
+    }
+
+    /// Handles a message, once what it needs is in memory.
+    fn prefetch_message(&mut self, now: Now, from: Peer, message: ToRing, out: &mut Vec<Action>) {
+        let step = &mut self.shared.step(now, out);
+        let lookups = match &message {
+            ToRing::Submit { asker: Asker { ring, .. }, .. } | ToRing::Member { ring, .. }
+                if step.context.disk.is_cold() =>
+            {
+                self.seats.get_mut(*ring).map_or(Vec::new(), |seat| seat.lookups_for(step, &message))
+            }
+            _ => Vec::new(),
+        };
+        if lookups.is_empty() {
+            return self.on_message(now, from, message, out);
+        }
+        let bytes = borsh::object_length(&message).unwrap_or(0);
+        let refused =
+            step.prefetcher.start(Prefetching::Message(from, message.into()), bytes, lookups, step.out);
+        self.resume(now, refused, out);
+    }
+
+    fn resume(&mut self, now: Now, work: Option<Prefetching>, out: &mut Vec<Action>) {
+        match work {
+            Some(Prefetching::Message(from, message)) => self.on_message(now, from, *message, out),
+            Some(Prefetching::Orphan(ring, hash)) => {
+                self.seats.visit(ring, |seat| seat.on_orphan_prefetched(hash))
+            }
+            Some(Prefetching::Upkeep) | None => {}
         }
     }
 
@@ -247,15 +277,24 @@ impl Machine for Primary {
     fn handle(&mut self, now: Now, input: Input, out: &mut Vec<Action>) {
         self.start(now, out);
         match input {
-            Input::Message(from, Message::Ring(message)) => self.on_message(now, from, message, out),
+            Input::Message(from, Message::Ring(message)) => self.prefetch_message(now, from, message, out),
             Input::Message(..) => {}
-            Input::Gone(link) => self.seats.iter_mut().for_each(|seat| seat.on_gone(link)),
+            Input::Gone(link) => {
+                let is_theirs =
+                    |work: &_| matches!(work, Prefetching::Message(from, _) if *from == Peer::Client(link));
+                self.shared.prefetcher.cancel(is_theirs);
+                self.seats.iter_mut().for_each(|seat| seat.on_gone(link));
+            }
             Input::Event(event) => self.on_event(now, event, out),
             Input::Synced(ticket) => {
                 self.shared.sealer.synced(ticket);
                 self.cast_signed_ahead(now, out);
             }
             Input::Checkpointed(ticket) => self.checkpoints.stored(&mut self.shared.step(now, out), ticket),
+            Input::Prefetched(ticket) => {
+                let work = self.shared.prefetcher.finish(ticket);
+                self.resume(now, work, out);
+            }
             Input::Signed(signature) => {
                 let sealed = self.shared.sealer.signed(signature);
                 if let Some(pledged) = sealed.iter().map(|(pledge, _)| pledge.since).min() {

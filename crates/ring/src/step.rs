@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use keel_machine::flow::{BanList, LIAR_BAN};
-use keel_machine::{Action, Context, Instant, Link, Notice, Now, Peer, RareEvent, Write};
+use keel_machine::{Action, Context, Instant, Link, Notice, Now, Peer, Prefetcher, RareEvent, Write};
 use keel_proof::{Hash, Invalid, OfferedKey, RingId, ServerId, encode};
 use keel_wire::reply::Reply;
 use keel_wire::ring::Echo;
@@ -14,6 +14,7 @@ use crate::pace::Pace;
 use crate::pacemaker::{MeasuredDelay, Throughput};
 use crate::record::{Record, SeatRecord};
 use crate::sealer::Sealer;
+use crate::seat::Prefetching;
 
 /// The delay to a server that our directory does not list yet.
 const UNKNOWN_DELAY: Duration = Duration::from_millis(60);
@@ -26,6 +27,7 @@ pub(crate) struct Step<'a> {
     pub throughput: &'a mut Throughput,
     pub liars: &'a mut BanList,
     pub pace: &'a mut Pace,
+    pub prefetcher: &'a mut Prefetcher<Prefetching>,
     pub out: &'a mut Vec<Action>,
 }
 
@@ -37,6 +39,7 @@ pub(crate) struct Shared {
     throughput: Throughput,
     liars: BanList,
     pub pace: Pace,
+    pub prefetcher: Prefetcher<Prefetching>,
 }
 
 impl Shared {
@@ -48,6 +51,7 @@ impl Shared {
             throughput: Throughput::default(),
             liars: BanList::default(),
             pace: Pace::default(),
+            prefetcher: Prefetcher::default(),
         }
     }
 
@@ -60,6 +64,7 @@ impl Shared {
             throughput: &mut self.throughput,
             liars: &mut self.liars,
             pace: &mut self.pace,
+            prefetcher: &mut self.prefetcher,
             out,
         }
     }

@@ -66,7 +66,7 @@ pub(crate) fn require(holds: bool, otherwise: Refusal) -> Step {
     if holds { Ok(()) } else { Err(otherwise.into()) }
 }
 
-fn is_new_second(before: Time, now: Time) -> bool {
+pub(crate) fn is_new_second(before: Time, now: Time) -> bool {
     before.0 / FORGET_EVERY != now.0 / FORGET_EVERY
 }
 

@@ -11,6 +11,7 @@ mod appoint;
 mod calls;
 mod catalog;
 mod draft;
+mod dry_run;
 mod execution;
 mod files;
 mod import;
@@ -37,6 +38,7 @@ use keel_proof::{Batch, Block, Committee, Directory, Entry, Epoch, Hash, Head, H
 use keel_proof::{Certificate, Mandate, Outcome, RequestKey, RingId, Succession, Time, Verifier, View};
 
 pub use draft::Draft;
+pub use dry_run::has_upkeep;
 use execution::Execution;
 pub use weight::{ENTRY_WEIGHT, weight};
 

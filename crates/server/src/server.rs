@@ -90,7 +90,7 @@ impl Server {
             identity,
             directory,
             verifier,
-            disk: store.clone(),
+            disk: store.disk(),
             entropy: keel_net::entropy(),
             sign_time: config.sign_time(),
             sync_time: config.sync_time(),
@@ -238,6 +238,7 @@ fn completions(mailboxes: Arc<Mailboxes>, stop: mpsc::Sender<Error>) -> impl Fn(
     move |completion| match completion {
         Completion::Synced(part, ticket) => mailboxes.tell(part, Input::Synced(ticket)),
         Completion::Checkpointed(part, ticket) => mailboxes.tell(part, Input::Checkpointed(ticket)),
+        Completion::Prefetched(part, ticket) => mailboxes.tell(part, Input::Prefetched(ticket)),
         Completion::Failed(error) => drop(stop.send(error.into())),
     }
 }

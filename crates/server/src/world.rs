@@ -54,6 +54,7 @@ impl World {
             Action::Write(write) => self.store.write(part, write),
             Action::Sync(ticket) => self.store.sync(part, ticket),
             Action::Checkpoint(ticket, snapshots) => self.store.checkpoint(part, ticket, snapshots),
+            Action::Prefetch(ticket, lookups) => self.store.prefetch(part, ticket, lookups),
             Action::Sign(key, digest) => self.signer.sign(part, key, digest),
             Action::Notice(Notice::SteppedDown) => self.stepped_down.notify_one(),
             Action::Notice(Notice::Recognised { .. }) => {}

@@ -35,5 +35,6 @@ pub use history::{Ask, Call, CallId, History, Moment, Told};
 pub use shape::{DAWN, Shape, key};
 pub use storm::{Faults, Report, storm};
 pub use world::{
-    Backup, Capacity, Damage, Detail, Guise, Job, Node, Processors, Sim, SiteLink, Switchboard, Weather,
+    Backup, Capacity, Damage, Detail, Guise, Job, Misses, Node, Processors, Sim, SiteLink, Switchboard,
+    Weather,
 };

@@ -40,6 +40,8 @@ pub struct Shape {
     pub processors: Option<Processors>,
     pub sign_time: Duration,
     pub sync_time: Duration,
+    /// The longest that a prefetch takes. Without, all of a disk is in memory. With, few nodes and chunks are.
+    pub cold_disks: Option<Duration>,
     pub periods: Periods,
 }
 
@@ -59,6 +61,7 @@ impl Shape {
             processors: None,
             sign_time: Duration::ZERO,
             sync_time: Duration::from_millis(1),
+            cold_disks: None,
             periods: Periods {
                 // The shortest that a server allows, so that a scenario can outlast a lease.
                 lease: Duration::from_secs(600),

@@ -1,10 +1,11 @@
-//! Restarts that storms once broke on. See `journal/bugs-found.md`.
+//! Restarts: those that storms once broke on (see `journal/bugs-found.md`), and those with a cold disk.
 
 use std::time::Duration;
 
+use keel_client::core::Recency;
 use keel_machine::RareEvent;
-use keel_proof::ServerId;
-use keel_sim::{Damage, Detail, Shape, Sim};
+use keel_proof::{Condition, ServerId};
+use keel_sim::{Ask, Damage, Detail, Shape, Sim};
 
 fn start_and_vote(sim: &mut Sim, server: ServerId) {
     sim.start(server);
@@ -47,4 +48,43 @@ fn a_new_key_outlives_a_crash_just_after_it_was_asked_for() {
         start_and_vote(&mut sim, server);
         assert_eq!(sim.rare[&RareEvent::StartedWithoutVoteLog], 1);
     }
+}
+
+/// Servers remember 256 nodes and chunks, and the map has about three times as many nodes.
+#[test]
+fn saves_reads_and_catching_up_do_not_wait_for_a_cold_disk() {
+    const FILES: usize = 2000;
+    let shape = Shape { cold_disks: Some(Duration::from_millis(2)), ..Shape::tolerating(1) };
+    let mut sim = Sim::new(0, shape, Detail::Faults);
+    let path = |nth: usize| format!("{:04}", nth * 7919 % FILES);
+    let save =
+        |sim: &Sim, nth| Ask::Save(sim.file(&path(nth)), path(nth).into_bytes().into(), Condition::Always);
+    let in_bursts =
+        |sim: &mut Sim, files: std::ops::Range<usize>, burst, ask: &dyn Fn(&Sim, usize) -> Ask| {
+            for files in Vec::from_iter(files).chunks(burst) {
+                let calls = Vec::from_iter(files.iter().map(|nth| sim.ask(nth % 4, ask(sim, *nth))));
+                calls.into_iter().for_each(|call| assert!(sim.wait(call).told().is_some()));
+            }
+        };
+    let read = |sim: &Sim, nth| Ask::read(sim.file(&path(nth)), Recency::Within(Duration::from_secs(5)));
+    in_bursts(&mut sim, 0..1, 1, &read);
+    in_bursts(&mut sim, 0..FILES, 200, &save);
+    sim.run_for(Duration::from_secs(21));
+    for server in sim.shape.servers() {
+        sim.kill(server);
+        sim.start(server);
+    }
+    in_bursts(&mut sim, 0..200, 10, &save);
+    in_bursts(&mut sim, 200..400, 10, &read);
+
+    // This member replays its log, and then fetches the blocks that it has missed.
+    sim.kill(ServerId(3));
+    in_bursts(&mut sim, 400..430, 10, &save);
+    start_and_vote(&mut sim, ServerId(3));
+    let misses = Vec::from_iter(sim.shape.servers().into_iter().map(|server| sim.disk_misses(server)));
+    println!("{misses:?}");
+    // A start reads the few nodes that every lookup shares.
+    assert!(misses.iter().all(|misses| misses.stalls <= 30), "{misses:?}");
+    assert!(misses[..4].iter().all(|misses| misses.prefetched > 50), "{misses:?}");
+    assert_eq!(sim.check(), Ok(()));
 }

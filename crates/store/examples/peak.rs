@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use std::{env, fs, thread};
 
 use fixture::{RING, Running, Server, chunk, saved};
-use keel_machine::{Disk, Part, Ticket, Write};
+use keel_machine::{Part, Ticket, Write};
 use keel_proof::Role;
 use keel_proof::state::State;
 use keel_store::Completion;
@@ -38,7 +38,7 @@ fn main() {
 fn primary(upload_mb_s: u64) -> Vec<Duration> {
     let server = Server::new(Role::Primary);
     let Running { store, completions, .. } = server.start();
-    let mut state = saved(&State::empty(store.nodes(RING)), 0..FILES);
+    let mut state = saved(&State::empty(store.disk().nodes(RING)), 0..FILES);
     let listener =
         thread::spawn(move || completions.iter().map(|done| (done, Instant::now())).collect::<Vec<_>>());
     let (start, mut asked) = (Instant::now(), Vec::new());
@@ -69,6 +69,7 @@ fn primary(upload_mb_s: u64) -> Vec<Duration> {
                 waits.extend(asked[waits.len()..=tick as usize].iter().map(|asked| at - *asked));
             }
             Completion::Checkpointed(..) => {}
+            Completion::Prefetched(..) => {}
             Completion::Failed(error) => panic!("{error}"),
         }
     }

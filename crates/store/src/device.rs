@@ -7,8 +7,7 @@ use std::time::Duration;
 use std::{io, thread};
 
 use keel_machine::Space;
-use rustix::buffer::spare_capacity;
-use rustix::io::{Errno, pread, retry_on_intr};
+use rustix::io::Errno;
 
 /// Below this much free space a disk is nearly full, unless that is more than a tenth of it.
 const RESERVE_BYTES: u64 = 2 << 30;
@@ -49,19 +48,6 @@ pub fn space_under(folder: &Path) -> Option<Space> {
 pub fn nearly_full(folder: &Path) -> bool {
     rustix::fs::statvfs(folder)
         .is_ok_and(|disk| disk.f_bavail < (RESERVE_BYTES / disk.f_frsize.max(1)).min(disk.f_blocks / 10))
-}
-
-/// As `read_exact_at`, without first filling the buffer with zeros.
-pub fn read(file: &File, offset: u64, length: usize) -> io::Result<Vec<u8>> {
-    let mut bytes = Vec::with_capacity(length);
-    while bytes.len() < length {
-        let at = offset + bytes.len() as u64;
-        if retry_on_intr(|| pread(file, spare_capacity(&mut bytes), at))? == 0 {
-            return Err(io::ErrorKind::UnexpectedEof.into());
-        }
-    }
-    bytes.truncate(length);
-    Ok(bytes)
 }
 
 /// Gives a stretch of a file back to the file system. It then reads as zeros.

@@ -26,18 +26,20 @@ mod index;
 mod lane;
 mod loans;
 mod nodes;
+mod page_cache;
 mod queue;
+mod readers;
+mod shared;
 
 use std::fs::{self, File, TryLockError};
 use std::panic::{self, AssertUnwindSafe};
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::{Arc, mpsc};
 use std::{io, thread};
 
-use keel_machine::{Disk, Part, Recovered, Snapshot, Space, Ticket, Write};
+use keel_machine::{Disk, Lookup, Part, Recovered, Snapshot, Ticket, Write};
 use keel_proof::content::ChunkId;
-use keel_proof::map::NodeSource;
-use keel_proof::{Blob, Directory, RingId, Role, Time, Verifier};
+use keel_proof::{Blob, Directory, Role, Time, Verifier};
 
 pub use checkpoint::Checkpoint;
 pub use chunks::Pins;
@@ -48,23 +50,27 @@ pub use lane::Job;
 
 use background::Chore;
 use checkpoint::Checkpointer;
-use chunks::{Cache, Compactor, Hot, Kept};
+use chunks::Compactor;
 use device::Device;
-use index::{Index, Table};
 use lane::Lane;
 use log::{Contents, Folder, Log};
-use nodes::Nodes;
 use queue::Queue;
+use readers::Readers;
 use scribe::thread::ScribeThread;
+use shared::Shared;
 
 /// Under a second of a busy primary's log.
 const SEGMENT_BYTES: u64 = 16 << 20;
+
+/// What a cache in memory gives to items that were used again. The rest keeps what was just prefetched until its use.
+const HOT_SHARE: f64 = 0.75;
 
 /// Reported from the store's own threads, which must not be kept waiting.
 #[derive(Debug)]
 pub enum Completion {
     Synced(Part, Ticket),
     Checkpointed(Part, Ticket),
+    Prefetched(Part, Ticket),
     /// The server must stop.
     Failed(Error),
 }
@@ -72,23 +78,14 @@ pub enum Completion {
 /// Dropping it finishes what is queued, and frees the folder. Killing the process instead is always safe.
 pub struct Store {
     shared: Arc<Shared>,
-    hot: Hot,
+    /// The ring has its own, so that no vote waits behind a client's read.
+    ring_readers: Readers,
+    other_readers: Readers,
     queues: Vec<(Part, Arc<Queue<Job>>)>,
     /// Dropping it stops the compactor.
     compacting: Option<mpsc::Sender<()>>,
     threads: Vec<thread::JoinHandle<()>>,
     _lock: Lock,
-}
-
-/// What the store's threads have in common.
-struct Shared {
-    folder: PathBuf,
-    device: Device,
-    index: Index,
-    kept: Arc<Kept>,
-    cache: Cache,
-    nodes: Arc<Nodes>,
-    report: Box<dyn Fn(Completion) + Send + Sync>,
 }
 
 /// Makes a new primary's folder, with one record in its vote log.
@@ -123,11 +120,23 @@ impl Store {
         let log = (config.role == Role::Primary).then(|| open_log(folder, shared.device));
         let (log, contents) = log.transpose().map_err(at)?.unzip();
         let Contents { records, chunks } = contents.unwrap_or_default();
-        let hot = chunks::hot(config.hot_bytes());
-        let mut store =
-            Self { shared, hot, queues: Vec::new(), compacting: None, threads: Vec::new(), _lock };
+        let [ring_readers, other_readers] =
+            ["prefetch-ring", "prefetch"].map(|name| Readers::new(name, shared.clone()));
+        let mut store = Self {
+            shared,
+            ring_readers,
+            other_readers,
+            queues: Vec::new(),
+            compacting: None,
+            threads: Vec::new(),
+            _lock,
+        };
         store.start(checkpointer, log, chunks).map_err(at)?;
         Ok((store, Recovered { snapshots, records }))
+    }
+
+    pub fn disk(&self) -> Arc<dyn Disk> {
+        self.shared.clone()
     }
 
     /// Returns at once, unless the part is tens of megabytes ahead of the disk.
@@ -136,7 +145,7 @@ impl Store {
         match &write {
             Write::Chunk(id, bytes) => kept.queue(*id, bytes.clone()),
             Write::Cache(id, bytes) => {
-                self.hot.insert(*id, bytes.clone());
+                self.shared.hot.insert(*id, bytes.clone());
                 if !self.shared.cache.has_room() || queue.is_busy() {
                     return;
                 }
@@ -147,7 +156,7 @@ impl Store {
             Write::Adopt(_) => {}
             Write::Discard(id, time) => {
                 if let Some(place) = self.or_fail(kept.discard(id, *time)) {
-                    self.hot.remove(id);
+                    self.shared.hot.remove(id);
                     if place.is_worth_a_hole() {
                         queue.push(Job::Free(place), 0, true);
                     }
@@ -180,6 +189,12 @@ impl Store {
     pub fn checkpoint(&self, part: Part, ticket: Ticket, snapshots: Vec<Snapshot>) {
         snapshots.iter().for_each(|snapshot| self.shared.nodes.keep(snapshot.ring()));
         self.queue(part).push(Job::Checkpoint(ticket, snapshots), 0, true);
+    }
+
+    pub fn prefetch(&self, part: Part, ticket: Ticket, lookups: Vec<Lookup>) {
+        let readers = if part == Part::Ring { &self.ring_readers } else { &self.other_readers };
+        let shared = Arc::clone(&self.shared);
+        readers.start(lookups, move || (shared.report)(Completion::Prefetched(part, ticket)));
     }
 
     /// For the depot's changes to the index, which are made at once so that it reads its own writes.
@@ -261,65 +276,6 @@ impl Drop for Store {
         self.queues.iter().for_each(|(_, queue)| queue.close());
         self.compacting = None;
         self.threads.drain(..).for_each(|thread| drop(thread.join()));
-    }
-}
-
-impl Disk for Store {
-    fn nodes(&self, ring: RingId) -> Arc<dyn NodeSource> {
-        self.shared.nodes.source(ring)
-    }
-
-    fn chunk(&self, id: &ChunkId) -> Option<Blob> {
-        self.hot.get(id).or_else(|| {
-            let bytes = self.shared.cache.read(id).or_else(|| self.shared.kept.read(id))?;
-            self.hot.insert(*id, bytes.clone());
-            Some(bytes)
-        })
-    }
-
-    fn is_sound(&self, id: &ChunkId) -> bool {
-        self.shared.kept.read(id).is_some()
-    }
-
-    fn scrubbed(&self) -> Option<Blob> {
-        self.shared.index.get(Table::Scrub, &())
-    }
-
-    fn kept(&self, id: &ChunkId) -> Option<keel_machine::Kept> {
-        self.shared.kept.describe(id)
-    }
-
-    fn size(&self, id: &ChunkId) -> Option<u64> {
-        self.shared.kept.size(id)
-    }
-
-    fn kept_after(&self, after: Option<ChunkId>, limit: usize) -> Vec<(ChunkId, keel_machine::Kept)> {
-        self.shared.kept.list(after, limit)
-    }
-
-    fn nearly_full(&self) -> bool {
-        device::nearly_full(&self.shared.folder)
-    }
-
-    fn space(&self) -> Option<Space> {
-        space_under(&self.shared.folder)
-    }
-}
-
-impl Shared {
-    fn open(
-        folder: &Path,
-        config: &Config,
-        report: Box<dyn Fn(Completion) + Send + Sync>,
-    ) -> io::Result<Self> {
-        let device = Device { sync_delay: config.sync_delay };
-        // First, since it frees space.
-        let cache = Cache::open(folder.join("cache"), config.cache_bytes - config.hot_bytes())?;
-        let index = Index::open(folder.join("index"), device, config.memory_bytes / 4)?;
-        let kept = Arc::new(Kept::open(folder.join("packs"), device, index.clone())?);
-        let nodes = Arc::new(Nodes::open(folder.join("nodes"), device, config.memory_bytes / 2)?);
-        device.sync_folder(folder)?;
-        Ok(Self { folder: folder.into(), device, index, kept, cache, nodes, report })
     }
 }
 

@@ -13,6 +13,7 @@ use keel_wire::tree::{ToHolder, ToTree};
 use crate::holding::Holding;
 use crate::layout::Layout;
 use crate::place::Place;
+use crate::prefetch::Prefetches;
 use crate::serve::ChunkRead;
 use crate::turn::{Shared, Turn};
 
@@ -22,6 +23,7 @@ pub struct Holder {
     holdings: BTreeMap<RingId, Holding>,
     layout: Layout,
     shared: Shared,
+    prefetches: Prefetches,
     /// The most that the recent blocks of all rings may take together.
     block_bytes: usize,
     /// The most updates, in small saves, that all followed rings together may leave for their next checkpoints.
@@ -41,6 +43,7 @@ impl Holder {
             holdings: BTreeMap::new(),
             layout: Layout::default(),
             shared: Shared::default(),
+            prefetches: Prefetches::default(),
             block_bytes: usize::MAX,
             unstored_updates: usize::MAX,
             spent_last: RingId::CATALOG,
@@ -103,6 +106,29 @@ impl Holder {
         }
         let turn = Turn { now, ring, place: &self.place, shared: &mut self.shared, out };
         Some((self.holdings.get_mut(&ring)?, turn))
+    }
+
+    /// Handles a message, once what it needs is in memory.
+    fn prefetch_message(&mut self, now: Now, from: Peer, message: ToTree, out: &mut Vec<Action>) {
+        let context = &self.place.context;
+        let ring = match &message {
+            ToTree::Read(read) => Some(&read.ring),
+            ToTree::ReadChunk { ring, .. } | ToTree::Holder { ring, .. } => Some(ring),
+            ToTree::Attested { .. } | ToTree::Survey(_) => None,
+        };
+        let may_wait = context.disk.is_cold() || self.prefetches.any_push();
+        let ready = match ring.filter(|_| may_wait).and_then(|ring| self.holdings.get(ring)) {
+            Some(holding) => self.prefetches.hold(context, holding, (from, message), out),
+            None => Some((from, message)),
+        };
+        self.resume(now, ready, out);
+    }
+
+    /// Handles this message, and the pushes that have become ready.
+    fn resume(&mut self, now: Now, mut ready: Option<(Peer, ToTree)>, out: &mut Vec<Action>) {
+        while let Some((from, message)) = ready.take().or_else(|| self.prefetches.next_push()) {
+            self.on_message(now, from, message, out);
+        }
     }
 
     fn on_message(&mut self, now: Now, from: Peer, message: ToTree, out: &mut Vec<Action>) {
@@ -231,13 +257,18 @@ impl Holder {
 impl Machine for Holder {
     fn handle(&mut self, now: Now, input: Input, out: &mut Vec<Action>) {
         match input {
-            Input::Message(from, Message::Tree(message)) => self.on_message(now, from, message, out),
+            Input::Message(from, Message::Tree(message)) => self.prefetch_message(now, from, message, out),
             Input::Event(event) => self.on_event(now, event, out),
+            Input::Prefetched(ticket) => {
+                let ready = self.prefetches.finish(ticket);
+                self.resume(now, ready, out);
+            }
             Input::Checkpointed(ticket) => {
                 self.for_each_holding(now, out, |holding, turn| holding.on_checkpointed(turn, ticket));
             }
-            // What a client that is gone was waiting for times out within seconds.
-            Input::Message(..) | Input::Gone(_) | Input::Synced(_) | Input::Signed(_) => {}
+            // Whatever else the client was waiting for times out within seconds.
+            Input::Gone(link) => self.prefetches.cancel(Peer::Client(link)),
+            Input::Message(..) | Input::Synced(_) | Input::Signed(_) => {}
         }
     }
 

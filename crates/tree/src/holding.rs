@@ -7,7 +7,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use keel_machine::{Action, Event, Instant, Link, Part, RareEvent, Snapshot, Ticket};
+use keel_machine::{Action, Event, Instant, Link, Part, Peer, RareEvent, Snapshot, Ticket};
 use keel_proof::{Attestation, Block, Epoch, Hash, Lineage, RingId, Role, ServerId};
 use keel_rules::{ENTRY_WEIGHT, Error, weight};
 use keel_wire::admin::HeldRing;
@@ -92,6 +92,16 @@ impl Holding {
     /// The state that readers may be given.
     pub fn served(&self) -> Option<&Snapshot> {
         self.chain.as_ref().filter(|_| self.current).map(|chain| &chain.snapshot)
+    }
+
+    /// The state that a push from this peer would build on. `None` unless the peer is our parent.
+    pub fn followed_from(&self, peer: Peer) -> Option<&Snapshot> {
+        self.following.as_ref().filter(|following| Peer::Server(following.parent.server()) == peer)?;
+        self.chain.as_ref().map(|chain| &chain.snapshot)
+    }
+
+    pub fn is_copying(&self) -> bool {
+        self.transfer.is_some()
     }
 
     /// `None` for a ring that we neither hold nor are trying to.

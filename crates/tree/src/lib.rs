@@ -20,6 +20,7 @@ mod holder;
 mod holding;
 mod layout;
 mod place;
+mod prefetch;
 mod pulls;
 mod serve;
 mod turn;

@@ -6,6 +6,7 @@ use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 
 use rand::RngExt;
+use rustix::fs::{Advice, fadvise};
 
 use crate::plan::Rng;
 
@@ -48,6 +49,13 @@ pub(super) fn corrupt(data: &Path, mut rng: Rng) -> Result<()> {
 pub(super) fn bytes(folder: &Path) -> u64 {
     let space = |path: &PathBuf| Some(path.metadata().ok().filter(fs::Metadata::is_file)?.blocks() * 512);
     entries(folder).unwrap_or_default().iter().filter_map(space).sum()
+}
+
+/// Leaves the pages that are not yet written back. The server may be deleting files meanwhile.
+pub(super) fn drop_from_page_cache(data: &Path) {
+    for file in entries(data).unwrap_or_default().iter().filter_map(|path| File::open(path).ok()) {
+        _ = fadvise(file, 0, None, Advice::DontNeed);
+    }
 }
 
 fn copy(from: &Path, to: &Path) -> Result<()> {

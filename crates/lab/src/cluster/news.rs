@@ -21,6 +21,7 @@ pub(super) struct Briefing {
     /// Every server that mounts an attack of a kind that this one does, under whichever fault.
     pub accomplices: BTreeSet<u32>,
     pub start_unix_us: Option<i64>,
+    pub drop_page_cache_ms: Option<u64>,
 }
 
 /// From a server. Times are from the start of the measured run.

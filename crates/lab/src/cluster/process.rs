@@ -73,6 +73,8 @@ impl Process {
             config.cache_bytes = self.plan.cache_bytes.unwrap_or(config.cache_bytes);
             config.memory_bytes =
                 setup.workload.cluster.secondary_memory_bytes.unwrap_or(config.memory_bytes);
+        } else {
+            config.memory_bytes = setup.workload.cluster.primary_memory_bytes.unwrap_or(config.memory_bytes);
         }
         self.folder.create(&seat.identity(setup), voting.as_ref())?;
         self.folder.join(&self.plan.directory.founding, &config)?;
@@ -121,6 +123,7 @@ impl Process {
             accomplices: alike.flat_map(|fault| fault.servers.iter().copied()).collect(),
             attacks,
             start_unix_us: self.start_unix_us,
+            drop_page_cache_ms: self.plan.setup.workload.cluster.drop_page_cache_ms,
         }
     }
 

@@ -4,6 +4,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, Write};
+use std::path::PathBuf;
 use std::sync::{Arc, OnceLock};
 use std::thread;
 use std::time::Duration;
@@ -17,6 +18,7 @@ use parking_lot::Mutex;
 use rustix::process::{Signal, set_parent_process_death_signal};
 
 use super::Usage;
+use super::disk;
 use super::news::{Briefing, News, Sample};
 use crate::clock::{Clock, SECOND, duration, unix_us};
 use crate::formats::workload::FaultKind;
@@ -43,7 +45,16 @@ struct Insider {
 pub fn command() -> Result<()> {
     set_parent_process_death_signal(Some(Signal::KILL))?;
     keel_server::log_to_stderr();
-    let Briefing { folder, namespace, queues, reach, attacks, accomplices, start_unix_us } = hear()?;
+    let Briefing {
+        folder,
+        namespace,
+        queues,
+        reach,
+        attacks,
+        accomplices,
+        start_unix_us,
+        drop_page_cache_ms,
+    } = hear()?;
     namespace.as_deref().map_or(Ok(()), wan::enter)?;
 
     let insider = Arc::new(Insider { attacks, accomplices, ..Insider::default() });
@@ -55,7 +66,11 @@ pub fn command() -> Result<()> {
     if queues.is_some() || !reach.is_direct() {
         hooks.wan = Some(Arc::new(Builtin { reach, queues, clock: Arc::clone(&insider.clock) }));
     }
-    let server = Server::start(&Folder::new(folder), hooks)?;
+    let folder = Folder::new(folder);
+    if let Some(spacing) = drop_page_cache_ms.map(Duration::from_millis) {
+        keep_dropping_pages(folder.data(), spacing, Arc::clone(&insider.clock));
+    }
+    let server = Server::start(&folder, hooks)?;
     server.stop_on_sigterm();
     tell(&News::Listening);
 
@@ -67,6 +82,17 @@ pub fn command() -> Result<()> {
         insider.keep_telling(&metrics);
     });
     Err(server.wait().into())
+}
+
+/// Begins once the run's start is known, so that the preload is not slowed.
+fn keep_dropping_pages(data: PathBuf, spacing: Duration, clock: Arc<OnceLock<Clock>>) {
+    thread::spawn(move || {
+        clock.wait();
+        loop {
+            disk::drop_from_page_cache(&data);
+            thread::sleep(spacing);
+        }
+    });
 }
 
 fn hear<T: serde::de::DeserializeOwned>() -> Result<T> {

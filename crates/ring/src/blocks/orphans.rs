@@ -1,8 +1,9 @@
 //! Blocks that have arrived and are not yet executed, most often because their parent has not.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
 
-use keel_proof::{Hash, Height};
+use keel_proof::{Block, Hash, Height};
 use keel_wire::ring::Parcel;
 
 /// A member that needs more than this to catch up copies a state instead.
@@ -12,6 +13,15 @@ pub(crate) struct Orphan {
     pub parcel: Parcel,
     pub origin: Origin,
     bytes: usize,
+    prefetch: Prefetch,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Prefetch {
+    NotBegun,
+    /// The orphan is not executed meanwhile.
+    UnderWay,
+    Done,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -30,7 +40,7 @@ pub(crate) struct Orphans {
     /// (parent, child).
     by_parent: BTreeSet<(Hash, Hash)>,
     /// Those whose parent is held.
-    ready: VecDeque<Hash>,
+    unblocked: VecDeque<Hash>,
     bytes: usize,
 }
 
@@ -49,9 +59,9 @@ impl Orphans {
         let bytes = parcel_bytes(&parcel);
         self.bytes += bytes;
         self.by_parent.insert((parcel.block.head.parent, hash));
-        self.by_hash.insert(hash, Orphan { parcel, origin, bytes });
+        self.by_hash.insert(hash, Orphan { parcel, origin, bytes, prefetch: Prefetch::NotBegun });
         if parent_is_held {
-            self.ready.push_back(hash);
+            self.unblocked.push_back(hash);
         }
     }
 
@@ -60,21 +70,46 @@ impl Orphans {
     }
 
     pub fn parent_is_held(&mut self, parent: Hash) {
-        let children = self.by_parent.range((parent, Hash::default())..).take_while(|(of, _)| *of == parent);
-        self.ready.extend(children.map(|(_, child)| *child));
+        self.unblocked.extend(children(&self.by_parent, parent));
+    }
+
+    pub fn any_unblocked(&self) -> bool {
+        !self.unblocked.is_empty()
     }
 
     pub fn any_ready(&self) -> bool {
-        !self.ready.is_empty()
+        self.first_ready().is_some()
     }
 
     pub fn take_ready(&mut self) -> Option<(Hash, Orphan)> {
         loop {
-            let hash = self.ready.pop_front()?;
+            let hash = self.unblocked.remove(self.first_ready()?)?;
             if let Some(orphan) = self.remove(&hash) {
                 return Some((hash, orphan));
             }
         }
+    }
+
+    /// Of the orphans that come next, up to this many blocks and entries, those whose prefetch has not begun.
+    pub fn next_to_prefetch(&self, lookahead: usize) -> Vec<(Hash, Arc<Block>)> {
+        let (mut next, mut seen, mut found) = (self.unblocked.clone(), 0, Vec::new());
+        while let Some(hash) = next.pop_front_if(|_| seen < lookahead) {
+            let Some(Orphan { parcel, prefetch, .. }) = self.by_hash.get(&hash) else { continue };
+            seen += 1 + parcel.block.batch.entries.len();
+            if *prefetch == Prefetch::NotBegun {
+                found.push((hash, Arc::clone(&parcel.block)));
+            }
+            next.extend(children(&self.by_parent, hash));
+        }
+        found
+    }
+
+    pub fn begin_prefetch(&mut self, hash: Hash) {
+        self.by_hash.entry(hash).and_modify(|orphan| orphan.prefetch = Prefetch::UnderWay);
+    }
+
+    pub fn end_prefetch(&mut self, hash: Hash) {
+        self.by_hash.entry(hash).and_modify(|orphan| orphan.prefetch = Prefetch::Done);
     }
 
     /// The newest ancestor of `hash`, itself included, that is not here.
@@ -93,10 +128,21 @@ impl Orphans {
         }
     }
 
+    fn first_ready(&self) -> Option<usize> {
+        let is_ready =
+            |hash| self.by_hash.get(hash).is_none_or(|orphan| orphan.prefetch != Prefetch::UnderWay);
+        self.unblocked.iter().position(is_ready)
+    }
+
     fn remove(&mut self, hash: &Hash) -> Option<Orphan> {
         let orphan = self.by_hash.remove(hash)?;
         self.by_parent.remove(&(orphan.parcel.block.head.parent, *hash));
         self.bytes -= orphan.bytes;
         Some(orphan)
     }
+}
+
+fn children(by_parent: &BTreeSet<(Hash, Hash)>, parent: Hash) -> impl Iterator<Item = Hash> + '_ {
+    let pairs = by_parent.range((parent, Hash::default())..).take_while(move |(of, _)| *of == parent);
+    pairs.map(|(_, child)| *child)
 }

@@ -21,7 +21,7 @@ use crate::blocks::orphans::{Origin, parcel_bytes};
 use crate::step::Step;
 
 /// An answer to a fetch stops once it has this much.
-const FETCH_BYTES: usize = 2 * 1024 * 1024;
+pub(super) const FETCH_BYTES: usize = 2 * 1024 * 1024;
 
 /// Beyond the round trip.
 const FETCH_TIMEOUT: Duration = Duration::from_millis(500);

@@ -41,7 +41,7 @@ impl Seat {
         }
         let mut work = 0;
         while work < WORK_PER_POLL
-            && let Some((hash, orphan)) = self.orphans.take_ready()
+            && let Some((hash, orphan)) = self.next_to_execute(step)
         {
             work += 1 + orphan.parcel.block.batch.entries.len();
             // A leader that has sent one invalid block could keep us busy with more.
@@ -71,6 +71,11 @@ impl Seat {
                 None => {}
             }
         }
+    }
+
+    fn next_to_execute(&mut self, step: &mut Step) -> Option<(Hash, Orphan)> {
+        self.prefetch_orphans(step);
+        self.orphans.take_ready()
     }
 
     /// `None` if the block cannot be executed here and now.
@@ -107,6 +112,7 @@ impl Seat {
     ) {
         let Parcel { block, contents } = parcel;
         pin(step, &block, &executed);
+        self.prefetch_upkeep(step, &executed);
         for (index, chunk, _) in saved_inline(&block, &executed) {
             step.out.push(Action::Write(Write::Chunk(chunk, contents[index].clone())));
         }

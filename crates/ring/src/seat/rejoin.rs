@@ -118,8 +118,13 @@ impl Seat {
 
     /// Replays this ring's records on top of its checkpoint.
     pub fn recover(&mut self, step: &mut Step, log: Vec<SeatRecord>) {
-        let mut promised = None;
-        for record in log {
+        let (mut promised, mut prefetched, mut log) = (None, 0, log.into_iter());
+        loop {
+            if prefetched == 0 && step.context.disk.is_cold() {
+                prefetched = self.prefetch_log(step, log.as_slice());
+            }
+            let Some(record) = log.next() else { break };
+            prefetched = prefetched.saturating_sub(1);
             // What fails here is merely not recovered, and is fetched from the others.
             match record {
                 SeatRecord::Block(block) => self.recover_block(step, block),

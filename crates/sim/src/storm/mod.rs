@@ -49,7 +49,8 @@ pub fn storm(seed: u64, faults: Faults, detail: Detail) -> Report {
         Report { verdict: Ok(()), digest: 0, rare: BTreeMap::new(), updates: 0, recovery: Duration::ZERO };
     report.verdict = without_panic(|| {
         let mut dice = Dice::new(seed);
-        let mut sim = Sim::new(dice.within(0..u64::MAX), shape(&mut dice), detail);
+        let cold_disks = seed.is_multiple_of(3).then(|| Duration::from_millis(1 + seed % 20));
+        let mut sim = Sim::new(dice.within(0..u64::MAX), Shape { cold_disks, ..shape(&mut dice) }, detail);
         limit_history(&mut sim, &mut Dice::new(!seed));
         rage(&mut sim, faults, &mut dice);
         let calm = sim.check().and_then(|()| calm::recover(&mut sim)).and_then(|recovery| {

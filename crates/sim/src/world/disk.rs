@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::ops::Bound;
 use std::sync::Arc;
 
-use keel_machine::{Disk, Kept, Lease, Leases, Recovered, Snapshot, Write};
+use keel_machine::{Disk, Kept, Lease, Leases, Lookup, Recovered, Snapshot, Write};
 use keel_proof::content::ChunkId;
 use keel_proof::map::{MissingNode, Node, NodeSource};
 use keel_proof::{Blob, Directory, Epoch, Hash, Height, RingId, Time, Verifier};
@@ -14,6 +14,7 @@ use keel_store::log::{Files, Log, MemoryFiles};
 use keel_store::{Checkpoint, Pins};
 use parking_lot::Mutex;
 
+use super::memory::{Memory, Misses, Reader};
 use crate::Dice;
 
 /// Small, so that every run fills and reuses segments, and evicts from the cache.
@@ -52,6 +53,8 @@ struct Contents {
     heights: BTreeMap<RingId, (Epoch, Height)>,
     nearly_full: bool,
     scrubbed: Option<Blob>,
+    /// `None` if all of the disk fits in memory.
+    memory: Option<Memory>,
 }
 
 #[derive(Clone, Default)]
@@ -69,6 +72,28 @@ impl SimulatedDisk {
     /// A separate disk with the same contents.
     pub fn copy(&self) -> Self {
         Self { log: self.log.copy(), contents: Arc::new(Mutex::new(self.contents.lock().clone())) }
+    }
+
+    /// For the start of a process.
+    pub fn empty_memory(&self, is_cold: bool) {
+        self.contents.lock().memory = is_cold.then(Memory::default);
+    }
+
+    /// Since the start of the process.
+    pub fn misses(&self) -> Misses {
+        self.contents.lock().memory.as_ref().map(|memory| memory.misses).unwrap_or_default()
+    }
+
+    /// Gives the reader as it was after its lookups.
+    fn read_as(&self, reader: Reader, lookups: &[Lookup]) -> Reader {
+        self.swap_reader(reader);
+        lookups.iter().for_each(|lookup| lookup.run(self));
+        self.swap_reader(Reader::Machine)
+    }
+
+    pub fn swap_reader(&self, reader: Reader) -> Reader {
+        let mut contents = self.contents.lock();
+        contents.memory.as_mut().map_or(reader, |memory| std::mem::replace(&mut memory.reader, reader))
     }
 
     pub fn log_contains(&self, bytes: &[u8]) -> bool {
@@ -177,6 +202,7 @@ impl SimulatedDisk {
         if contents.heights.get(&ring) <= Some(&(head.epoch, head.height)) {
             for node in snapshot.state.map().unflushed() {
                 node.mark_flushed();
+                contents.memory.iter_mut().for_each(|memory| memory.insert(node.hash()));
                 contents.nodes.insert((ring, node.hash()), node);
             }
             contents.unsynced_nodes.clear();
@@ -265,6 +291,12 @@ impl SimulatedDisk {
     }
 }
 
+impl Contents {
+    fn may_read(&mut self, item: Hash) -> bool {
+        self.memory.as_mut().is_none_or(|memory| memory.read(item))
+    }
+}
+
 impl Chunk {
     fn kept(&self) -> Kept {
         Kept { size: self.bytes.len() as u64, lease: self.lease.map(Leases::end) }
@@ -278,6 +310,9 @@ impl Disk for SimulatedDisk {
 
     fn chunk(&self, id: &ChunkId) -> Option<Blob> {
         let contents = &mut *self.contents.lock();
+        if contents.chunks.contains_key(id) && !contents.may_read(id.hash) {
+            return None;
+        }
         if contents.chunks.get(id).is_some_and(|chunk| chunk.rotten) {
             contents.chunks.remove(id);
         }
@@ -301,12 +336,27 @@ impl Disk for SimulatedDisk {
     fn nearly_full(&self) -> bool {
         self.contents.lock().nearly_full
     }
+
+    fn is_cold(&self) -> bool {
+        self.contents.lock().memory.is_some()
+    }
+
+    fn try_in_memory(&self, lookup: &Lookup) -> bool {
+        let reader = self.read_as(Reader::Trial { was_refused: false }, std::slice::from_ref(lookup));
+        reader != Reader::Trial { was_refused: true }
+    }
+
+    fn prefetch_and_wait(&self, lookups: Vec<Lookup>) {
+        self.read_as(Reader::Prefetch, &lookups);
+    }
 }
 
 struct Nodes(Arc<Mutex<Contents>>, RingId);
 
 impl NodeSource for Nodes {
     fn node(&self, hash: &Hash) -> Result<Arc<Node>, MissingNode> {
-        self.0.lock().nodes.get(&(self.1, *hash)).cloned().ok_or(MissingNode(*hash))
+        let mut contents = self.0.lock();
+        let node = contents.nodes.get(&(self.1, *hash)).cloned();
+        node.filter(|_| contents.may_read(*hash)).ok_or(MissingNode(*hash))
     }
 }

@@ -15,6 +15,7 @@ use keel_tree::Holder;
 use keel_wire::Message;
 
 use super::disk::SimulatedDisk;
+use super::memory::Reader;
 use super::processor::{Letter, NetworkThreads, PartThread, Processors};
 use super::storage::{Finish, Storage};
 use crate::{Dice, Shape};
@@ -49,6 +50,7 @@ pub struct Process {
     signer_free: Instant,
     /// How long the parts take to hear each other.
     mail_time: Duration,
+    prefetch_time: Duration,
     dice: Dice,
     actions: Vec<Action>,
 }
@@ -70,6 +72,7 @@ impl Process {
         mut dice: Dice,
         out: &mut Vec<Effect>,
     ) -> Self {
+        disk.empty_memory(shape.cold_disks.is_some());
         let (log, unstowed, recovered) = disk.recover(&context.directory, &context.verifier);
         let mut machines: Vec<(Part, Box<dyn Machine>)> =
             vec![(Part::Tree, Box::new(Holder::new(context.clone(), &recovered, now)))];
@@ -86,6 +89,7 @@ impl Process {
         };
         Self {
             storage: Storage::new(disk, log, unstowed, context.sync_time, dice.fork()),
+            prefetch_time: shape.cold_disks.unwrap_or_default(),
             threads: machines.into_iter().map(thread).collect(),
             processors: shape.processors,
             network: NetworkThreads::default(),
@@ -99,6 +103,11 @@ impl Process {
     }
 
     pub fn run(&mut self, now: Now, task: Task, out: &mut Vec<Effect>) {
+        let is_depots = matches!(
+            task,
+            Task::Input(Part::Depot, _) | Task::Poll(Part::Depot) | Task::FinishStep(Part::Depot)
+        );
+        self.storage.disk.swap_reader(if is_depots { Reader::Depot } else { Reader::Machine });
         match task {
             Task::Input(part, Input::Message(from, message)) if from != Peer::Server(self.context.me) => {
                 self.admit(now, part, from, message, out);
@@ -238,6 +247,10 @@ impl Process {
                 Action::Sync(ticket) => self.storage.queue(part, Job::Sync(ticket)),
                 Action::Checkpoint(ticket, snapshots) => {
                     self.storage.queue(part, Job::Checkpoint(ticket, snapshots))
+                }
+                Action::Prefetch(ticket, lookups) => {
+                    let finish = Task::Storage(Finish::Prefetch(part, ticket, lookups));
+                    out.push(Effect::Later(self.dice.up_to(self.prefetch_time), finish));
                 }
                 Action::Sign(key, digest) => {
                     self.signer_free =

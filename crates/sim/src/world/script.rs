@@ -160,6 +160,11 @@ impl Sim {
         self.agenda.now
     }
 
+    /// Since the server's last start.
+    pub fn disk_misses(&self, server: ServerId) -> super::Misses {
+        self.hosts[server.0 as usize].disk.misses()
+    }
+
     pub fn auditor(&self) -> usize {
         self.users.len() - 1
     }

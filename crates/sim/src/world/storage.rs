@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::mem;
 use std::time::Duration;
 
-use keel_machine::{Input, Instant, Part, Snapshot, Ticket, Write};
+use keel_machine::{Disk, Input, Instant, Lookup, Part, Snapshot, Ticket, Write};
 use keel_proof::content::ChunkId;
 use keel_store::Job;
 use keel_store::log::{Log, MemoryFiles};
@@ -23,6 +23,7 @@ pub enum Finish {
     LogSync,
     LaneCommit(Part),
     Checkpoint(Part, Ticket, Vec<Snapshot>),
+    Prefetch(Part, Ticket, Vec<Lookup>),
 }
 
 pub struct Storage {
@@ -32,7 +33,7 @@ pub struct Storage {
     /// Of the vote log.
     pub syncs: u64,
     sync_time: Duration,
-    disk: SimulatedDisk,
+    pub disk: SimulatedDisk,
     scribe: Scribe<MemoryFiles>,
     scribe_waits_for: Option<Wait>,
     /// The ring's jobs that the scribe has not taken yet.
@@ -118,6 +119,10 @@ impl Storage {
             Finish::LaneCommit(part) => {
                 self.finish_lane_commit(now, part, out);
                 self.wake(part, out);
+            }
+            Finish::Prefetch(part, ticket, lookups) => {
+                self.disk.prefetch_and_wait(lookups);
+                out.push(report(part, Input::Prefetched(ticket)));
             }
             Finish::Checkpoint(part, ticket, snapshots) => {
                 snapshots.iter().for_each(|snapshot| self.disk.checkpoint(snapshot));

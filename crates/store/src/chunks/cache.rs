@@ -20,6 +20,7 @@ use parking_lot::Mutex;
 
 use super::pack::{Place, Writer};
 use crate::device;
+use crate::page_cache::{self, PageCache};
 
 /// The share of the cache that is evicted at once is one in this many, up to a limit.
 const PACKS: u64 = 16;
@@ -31,6 +32,7 @@ const LEAST_CHARGE: u64 = 4096;
 pub struct Cache {
     folder: PathBuf,
     capacity: u64,
+    page_cache: Arc<PageCache>,
     /// Chunks are found by a short hash of their id. Their labels settle collisions.
     hasher: RandomState,
     contents: Mutex<Contents>,
@@ -66,11 +68,11 @@ struct Pack {
 }
 
 impl Cache {
-    pub fn open(folder: PathBuf, capacity: u64) -> io::Result<Self> {
+    pub fn open(folder: PathBuf, capacity: u64, page_cache: Arc<PageCache>) -> io::Result<Self> {
         device::remove_folder(&folder)?;
         fs::create_dir(&folder)?;
         let (contents, ring) = Default::default();
-        Ok(Self { folder, capacity, hasher: RandomState::new(), contents, ring })
+        Ok(Self { folder, capacity, page_cache, hasher: RandomState::new(), contents, ring })
     }
 
     /// False if it has been given none of the disk.
@@ -137,7 +139,7 @@ impl Cache {
         ring.created += 1;
         let number = ring.created;
         let writer = Writer::create(&self.folder, number)?;
-        let reader = File::open(device::numbered(&self.folder, number))?;
+        let reader = page_cache::open_for_random_reads(&device::numbered(&self.folder, number))?;
         self.contents.lock().readers.insert(number, Arc::new(reader));
         ring.packs.push_back(Pack { number, keys: Vec::new(), charge: 0 });
         Ok(writer)
@@ -171,8 +173,10 @@ impl Cache {
             entry.read = true;
             (*entry, Arc::clone(contents.readers.get(&entry.place.pack)?))
         };
-        let found =
-            place.read_unchecked(&pack).ok().flatten().filter(|(_, bytes)| crc32_iscsi(bytes) == checksum);
+        let found = match place.read_unchecked(&self.page_cache, &pack) {
+            Err(error) if error.kind() == io::ErrorKind::WouldBlock => return None,
+            read => read.ok().flatten().filter(|(_, bytes)| crc32_iscsi(bytes) == checksum),
+        };
         if found.is_none() {
             self.contents.lock().entries.remove(&key);
         }

@@ -28,7 +28,11 @@ impl quick_cache::Weighter<ChunkId, Blob> for BySize {
 pub fn hot(bytes: u64) -> Hot {
     // Few shards, since a chunk that does not fit in one is never admitted.
     let mut options = quick_cache::OptionsBuilder::new();
-    options.shards(4).weight_capacity(bytes).estimated_items_capacity((bytes >> 13) as usize);
+    options
+        .shards(4)
+        .hot_allocation(crate::HOT_SHARE)
+        .weight_capacity(bytes)
+        .estimated_items_capacity((bytes >> 13) as usize);
     let options = options.build().expect("both capacities are given");
     Hot::with_options(options, BySize, Default::default(), Default::default())
 }

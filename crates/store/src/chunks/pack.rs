@@ -12,6 +12,7 @@ use keel_proof::content::ChunkId;
 use keel_proof::{Blob, Hash, encode};
 
 use crate::device;
+use crate::page_cache::PageCache;
 
 /// Its last byte is the format's version.
 const MAGIC: [u8; 4] = *b"kpk\x01";
@@ -37,13 +38,13 @@ impl Place {
     }
 
     /// `None` unless the pack holds there a chunk that matches its label.
-    pub fn read(self, pack: &File) -> io::Result<Option<(ChunkId, Blob)>> {
-        Ok(self.read_unchecked(pack)?.filter(|(id, bytes)| Hash::of_bytes(bytes) == id.hash))
+    pub fn read(self, page_cache: &PageCache, pack: &File) -> io::Result<Option<(ChunkId, Blob)>> {
+        Ok(self.read_unchecked(page_cache, pack)?.filter(|(id, bytes)| Hash::of_bytes(bytes) == id.hash))
     }
 
     /// The label is checked, and the bytes are not.
-    pub fn read_unchecked(self, pack: &File) -> io::Result<Option<(ChunkId, Blob)>> {
-        let entry = match device::read(pack, self.offset.into(), LABEL_BYTES + self.size as usize) {
+    pub fn read_unchecked(self, page_cache: &PageCache, pack: &File) -> io::Result<Option<(ChunkId, Blob)>> {
+        let entry = match page_cache.read(pack, self.offset.into(), LABEL_BYTES + self.size as usize) {
             Err(error) if device::is_damage(&error) => return Ok(None),
             read => read?,
         };

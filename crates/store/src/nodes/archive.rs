@@ -16,6 +16,7 @@ use parking_lot::{Mutex, RwLock};
 
 use super::segment::{self, Label, Table, Tag, Writer};
 use crate::device::{self, Device};
+use crate::page_cache::{self, PageCache};
 
 /// A segment is closed at one part in this many of its archive, within these limits.
 const SEGMENTS: u64 = 8;
@@ -30,6 +31,7 @@ const PLACES_AT_ONCE: usize = 128;
 /// What all of a server's archives share. No two segments have the same number.
 pub struct Files {
     device: Device,
+    page_cache: Arc<PageCache>,
     last_number: AtomicU32,
     readers: quick_cache::sync::Cache<u32, Arc<File>>,
 }
@@ -54,8 +56,13 @@ pub struct Segment {
 }
 
 impl Files {
-    pub fn new(device: Device) -> Self {
-        Self { device, last_number: 0.into(), readers: quick_cache::sync::Cache::new(OPEN_SEGMENTS) }
+    pub fn new(device: Device, page_cache: Arc<PageCache>) -> Self {
+        Self {
+            device,
+            page_cache,
+            last_number: 0.into(),
+            readers: quick_cache::sync::Cache::new(OPEN_SEGMENTS),
+        }
     }
 }
 
@@ -151,8 +158,13 @@ impl Archive {
 
     /// `None` if the node is damaged. Any other failure may pass, and is an error.
     pub fn read_at(&self, label: Label, number: u32) -> io::Result<Option<Node>> {
-        let open = || File::open(self.path(number)).map(Arc::new);
-        match self.files.readers.get_or_insert_with(&number, open).and_then(|file| label.read(&file)) {
+        let open = || page_cache::open_for_random_reads(&self.path(number)).map(Arc::new);
+        match self
+            .files
+            .readers
+            .get_or_insert_with(&number, open)
+            .and_then(|file| label.read(&self.files.page_cache, &file))
+        {
             Err(error) if device::is_damage(&error) => Ok(None),
             read => read,
         }
@@ -182,8 +194,11 @@ impl Archive {
     fn read_among(&self, hash: &Hash, segments: impl Fn(u32) -> bool) -> Option<Node> {
         let places = self.places_of(Tag::of(hash)).into_iter().filter(|(_, number)| segments(*number));
         let read = |(label, number)| {
-            let warn =
-                |error: &io::Error| tracing::warn!("cannot read {}: {error}", self.path(number).display());
+            let warn = |error: &io::Error| {
+                if error.kind() != io::ErrorKind::WouldBlock {
+                    tracing::warn!("cannot read {}: {error}", self.path(number).display());
+                }
+            };
             self.read_at(label, number).inspect_err(warn).ok()?
         };
         places.filter_map(read).find(|node| node.hash() == *hash)

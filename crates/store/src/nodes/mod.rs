@@ -16,6 +16,7 @@ use parking_lot::{Mutex, RwLock};
 use quick_cache::sync::Cache;
 
 use crate::device::{self, Device};
+use crate::page_cache::PageCache;
 use archive::{Archive, Files};
 
 pub use collector::Collector;
@@ -64,16 +65,24 @@ impl NodeSource for OfRing {
 }
 
 impl Nodes {
-    pub fn open(folder: PathBuf, device: Device, memory_bytes: u64) -> io::Result<Self> {
+    pub fn open(
+        folder: PathBuf,
+        device: Device,
+        page_cache: Arc<PageCache>,
+        memory_bytes: u64,
+    ) -> io::Result<Self> {
         fs::create_dir_all(&folder)?;
-        let files = Arc::new(Files::new(device));
+        let files = Arc::new(Files::new(device, page_cache));
         let open = |ring| {
             let archive = Archive::open(device::numbered(&folder, ring), Arc::clone(&files))?;
             Ok((RingId(ring), Arc::new(archive)))
         };
         let archives =
             RwLock::new(device::numbers_in(&folder)?.into_iter().map(open).collect::<io::Result<_>>()?);
-        let decoded = Cache::with_weighter((memory_bytes >> 11) as usize, memory_bytes, BySize);
+        let mut options = quick_cache::OptionsBuilder::new();
+        options.weight_capacity(memory_bytes).estimated_items_capacity((memory_bytes >> 11) as usize);
+        let options = options.hot_allocation(crate::HOT_SHARE).build().expect("both capacities are given");
+        let decoded = Cache::with_options(options, BySize, Default::default(), Default::default());
         let (queued, lenders, left, deleting) = Default::default();
         Ok(Self { folder, files, archives, decoded, queued, lenders, left, deleting })
     }

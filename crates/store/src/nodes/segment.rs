@@ -10,7 +10,6 @@
 
 use std::fs::{self, File};
 use std::io::{self, Read, Write};
-use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -18,6 +17,7 @@ use keel_proof::map::Node;
 use keel_proof::{Hash, encode};
 
 use crate::device::{self, Device};
+use crate::page_cache::PageCache;
 
 const FRAME_BYTES: usize = 12;
 
@@ -57,10 +57,8 @@ impl Tag {
 
 impl Label {
     /// `None` if the node is damaged.
-    pub fn read(self, segment: &File) -> io::Result<Option<Node>> {
-        let mut bytes = vec![0; self.size as usize];
-        segment.read_exact_at(&mut bytes, self.offset.into())?;
-        Ok(self.decode(bytes))
+    pub fn read(self, page_cache: &PageCache, segment: &File) -> io::Result<Option<Node>> {
+        Ok(self.decode(page_cache.read(segment, self.offset.into(), self.size as usize)?))
     }
 
     fn decode(self, bytes: Vec<u8>) -> Option<Node> {

@@ -5,7 +5,7 @@ use std::process::{Command, Stdio};
 use std::time::Duration;
 use std::{env, fs};
 
-use keel_machine::{Disk, Part, Ticket, Write};
+use keel_machine::{Part, Ticket, Write};
 use keel_proof::content::ChunkId;
 use keel_proof::{Blob, Role, encode};
 use keel_store::{Completion, Store};
@@ -77,7 +77,7 @@ fn a_killed_process_has_every_chunk_that_it_synced() {
         assert!(records.len() as u64 >= votes, "round {round} forgot a vote");
         for (vote, record) in (0..).zip(records) {
             assert_eq!(record[..], encode(&vote));
-            let is_kept = |(id, bytes)| running.store.chunk(&id) == Some(bytes);
+            let is_kept = |(id, bytes)| running.store.disk().chunk(&id) == Some(bytes);
             assert!(content(vote).all(is_kept), "round {round} lost content of vote {vote}");
         }
     }

@@ -2,7 +2,7 @@
 
 use std::os::unix::fs::MetadataExt;
 
-use keel_machine::{Disk, Kept, Lease, Part, Write};
+use keel_machine::{Kept, Lease, Part, Write};
 use keel_proof::content::ChunkId;
 use keel_proof::{ProjectId, Role, Time};
 
@@ -37,10 +37,10 @@ fn a_lease_outlives_a_restart_and_spares_its_chunk_and_the_rest_give_their_space
     let ids: Vec<_> = (0..20).map(|number| chunk(number, SIZE as usize).0).collect();
     let running = server.start();
     for id in &ids {
-        assert!(running.store.chunk(id).is_some());
+        assert!(running.store.disk().chunk(id).is_some());
         running.store.write(Part::Depot, Write::Discard(*id, Time(15)));
     }
-    assert_eq!(ids.iter().filter(|id| running.store.chunk(id).is_some()).count(), 5);
+    assert_eq!(ids.iter().filter(|id| running.store.disk().chunk(id).is_some()).count(), 5);
     drop(running);
     if cfg!(target_os = "linux") {
         assert!(space(&server) < 6 * SIZE);
@@ -48,8 +48,8 @@ fn a_lease_outlives_a_restart_and_spares_its_chunk_and_the_rest_give_their_space
     let running = server.start();
     for (id, number) in ids.iter().zip(0..) {
         let kept = Kept { size: SIZE, lease: Some(Time(number)) };
-        assert_eq!(running.store.kept(id), (number >= 15).then_some(kept));
-        assert_eq!(running.store.chunk(id).is_some(), number >= 15);
+        assert_eq!(running.store.disk().kept(id), (number >= 15).then_some(kept));
+        assert_eq!(running.store.disk().chunk(id).is_some(), number >= 15);
     }
 }
 
@@ -71,8 +71,9 @@ fn kept_chunks_are_listed_in_the_order_of_their_ids() {
     ids.iter().for_each(|id| running.store.write(Part::Depot, Write::Chunk(*id, bytes.clone())));
     drop(running);
     let running = server.start();
-    let list =
-        |after, limit| Vec::from_iter(running.store.kept_after(after, limit).iter().map(|kept| kept.0));
+    let list = |after, limit| {
+        Vec::from_iter(running.store.disk().kept_after(after, limit).iter().map(|kept| kept.0))
+    };
     assert_eq!(list(None, 3), ids[..3]);
     assert_eq!(list(Some(ids[1]), 9), ids[2..]);
 }
@@ -90,8 +91,9 @@ fn chunks_are_listed_before_they_are_indexed() {
     let running = server.start();
     [ids[1], ids[2], ids[3]].into_iter().for_each(|id| write(&running.store, id));
     running.sync(Part::Depot);
-    let list =
-        |after, limit| Vec::from_iter(running.store.kept_after(after, limit).iter().map(|kept| kept.0));
+    let list = |after, limit| {
+        Vec::from_iter(running.store.disk().kept_after(after, limit).iter().map(|kept| kept.0))
+    };
     assert_eq!(list(None, 3), ids[..3]);
     assert_eq!(list(Some(ids[1]), 9), ids[2..]);
 }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use keel_machine::{Disk, Part, Snapshot, Write};
+use keel_machine::{Part, Snapshot, Write};
 use keel_proof::state::State;
 use keel_proof::{Epoch, Head, Role, Succession, Verifier, View};
 
@@ -13,7 +13,7 @@ fn an_offshoot_keeps_its_state_through_restarts_when_its_parent_moves_on_or_is_a
     let mut server = Server::new(Role::Primary);
     server.config.node_grace = Duration::ZERO;
     let mut running = server.start();
-    let flushed = saved(&State::empty(running.store.nodes(RING)), 0..2000);
+    let flushed = saved(&State::empty(running.store.disk().nodes(RING)), 0..2000);
     running.checkpoint(server.certify(1, &flushed));
 
     let (mut lineage, state) = (server.directory.lineage(RING).unwrap(), saved(&flushed, 900..1100));
@@ -23,7 +23,7 @@ fn an_offshoot_keeps_its_state_through_restarts_when_its_parent_moves_on_or_is_a
     let handover = Succession::Handover { certificate, successors, split };
     lineage.extend(&Verifier::default(), &[handover]).unwrap();
     let offshoot = lineage.offshoots(Epoch(0)).next().unwrap();
-    let (ring, branch) = (offshoot.ring(), state.branch(running.store.nodes(offshoot.ring())));
+    let (ring, branch) = (offshoot.ring(), state.branch(running.store.disk().nodes(offshoot.ring())));
     running.checkpoint(Snapshot { lineage: offshoot, state: branch, certificate: last.certificate });
 
     // The nodes that the two shared in memory have been flushed for the offshoot alone.
@@ -45,7 +45,10 @@ fn an_offshoot_keeps_its_state_through_restarts_when_its_parent_moves_on_or_is_a
     drop((running, parent));
     running = server.start();
     let whole = |state: State| (0..2000).all(|file| state.latest(&key(file)).is_ok());
-    assert!(!whole(State::stored(root, running.store.nodes(RING))), "the parent's nodes are collected");
+    assert!(
+        !whole(State::stored(root, running.store.disk().nodes(RING))),
+        "the parent's nodes are collected"
+    );
     running.store.write(Part::Tree, Write::Abandon(RING));
     drop(running);
     let running = server.start();

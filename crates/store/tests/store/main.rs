@@ -5,6 +5,7 @@ mod kills;
 mod leases;
 mod loans;
 mod nodes;
+mod prefetch;
 mod reclaim;
 
 use std::fs;
@@ -12,7 +13,7 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use fixture::{RING, Server, chunk, key, saved};
-use keel_machine::{Disk, Part, Ticket, Write};
+use keel_machine::{Part, Ticket, Write};
 use keel_proof::state::State;
 use keel_proof::{Blob, Height, Role};
 use keel_store::{Completion, Error};
@@ -45,7 +46,7 @@ fn used_primary() -> Server {
     running.sync(Part::Ring);
     running.store.write(Part::Ring, Write::Record(record("vote")));
     running.sync(Part::Ring);
-    running.checkpoint(server.certify(5, &saved(&State::empty(running.store.nodes(RING)), 0..500)));
+    running.checkpoint(server.certify(5, &saved(&State::empty(running.store.disk().nodes(RING)), 0..500)));
     server
 }
 
@@ -74,15 +75,19 @@ fn chunks_are_readable_at_once_written_once_and_survive_a_restart() {
         let running = server.start();
         for ((id, bytes), part) in chunks().zip([Part::Ring, Part::Depot].into_iter().cycle()) {
             running.store.write(part, Write::Chunk(id, bytes.clone()));
-            assert!(running.store.keeps(&id));
-            assert_eq!(running.store.chunk(&id), Some(bytes));
+            assert!(running.store.disk().keeps(&id));
+            assert_eq!(running.store.disk().chunk(&id), Some(bytes));
         }
         running.sync(Part::Ring);
         running.sync(Part::Depot);
     }
     assert!(bytes_in(&server.path("packs")) < 9000 * 1100);
     let running = server.start();
-    assert!(chunks().all(|(id, bytes)| running.store.keeps(&id) && running.store.chunk(&id) == Some(bytes)));
+    assert!(
+        chunks()
+            .all(|(id, bytes)| running.store.disk().keeps(&id)
+                && running.store.disk().chunk(&id) == Some(bytes))
+    );
 }
 
 #[test]
@@ -91,23 +96,23 @@ fn a_damaged_chunk_is_forgotten_and_can_be_written_again() {
     drop(server.start());
     scribble(&files_in(&server.path("packs"))[0], 500);
     let (running, (id, bytes)) = (server.start(), chunk(0, 1000));
-    assert_eq!(running.store.chunk(&id), None);
-    assert!(!running.store.keeps(&id));
+    assert_eq!(running.store.disk().chunk(&id), None);
+    assert!(!running.store.disk().keeps(&id));
     running.store.write(Part::Depot, Write::Chunk(id, bytes.clone()));
     drop(running);
-    assert_eq!(server.start().store.chunk(&id), Some(bytes));
+    assert_eq!(server.start().store.disk().chunk(&id), Some(bytes));
 }
 
 #[test]
 fn the_scrub_sees_past_the_cache_and_its_note_outlives_a_restart() {
     let server = used_primary();
     let (running, (id, bytes)) = (server.start(), chunk(0, 1000));
-    assert!(running.store.chunk(&id).is_some() && running.store.is_sound(&id));
+    assert!(running.store.disk().chunk(&id).is_some() && running.store.disk().is_sound(&id));
     scribble(&files_in(&server.path("packs"))[0], 500);
-    assert!(!running.store.is_sound(&id) && !running.store.keeps(&id));
+    assert!(!running.store.disk().is_sound(&id) && !running.store.disk().keeps(&id));
     running.store.write(Part::Depot, Write::Scrubbed(bytes.clone()));
     drop(running);
-    assert_eq!(server.start().store.scrubbed(), Some(bytes));
+    assert_eq!(server.start().store.disk().scrubbed(), Some(bytes));
 }
 
 #[test]
@@ -117,7 +122,7 @@ fn a_rotten_copy_does_not_stand_in_for_a_new_write() {
     scribble(&files_in(&server.path("packs"))[0], 500);
     let (id, bytes) = chunk(0, 1000);
     server.start().store.write(Part::Ring, Write::Chunk(id, bytes.clone()));
-    assert_eq!(server.start().store.chunk(&id), Some(bytes));
+    assert_eq!(server.start().store.disk().chunk(&id), Some(bytes));
 }
 
 #[test]
@@ -125,7 +130,7 @@ fn a_lost_pack_is_not_claimed_to_be_kept() {
     let server = used_primary();
     drop(server.start());
     fs::remove_dir_all(server.path("packs")).unwrap();
-    assert!(!server.start().store.keeps(&chunk(0, 1000).0));
+    assert!(!server.start().store.disk().keeps(&chunk(0, 1000).0));
 }
 
 #[test]
@@ -137,7 +142,7 @@ fn synced_content_that_never_reached_its_pack_comes_back_from_the_log() {
     running.sync(Part::Ring);
     drop(running);
     fs::remove_dir_all(server.path("packs")).unwrap();
-    assert_eq!(server.start().store.chunk(&id), Some(bytes));
+    assert_eq!(server.start().store.disk().chunk(&id), Some(bytes));
 }
 
 #[test]
@@ -148,7 +153,7 @@ fn a_ruined_index_is_rebuilt_from_the_packs_past_any_damage() {
     let running = server.start();
     assert!(running.recovered.snapshots.is_empty());
     assert_eq!(running.recovered.records, [record("vote")]);
-    assert!((0..10).all(|number| running.store.keeps(&chunk(number, 1000).0) == (number > 0)));
+    assert!((0..10).all(|number| running.store.disk().keeps(&chunk(number, 1000).0) == (number > 0)));
 }
 
 #[test]
@@ -162,7 +167,7 @@ fn damage_to_any_one_file_does_not_stop_a_start() {
         let running = server.start();
         running.store.write(Part::Ring, Write::Record(record("next")));
         running.sync(Part::Ring);
-        running.checkpoint(server.certify(6, &saved(&State::empty(running.store.nodes(RING)), 0..5)));
+        running.checkpoint(server.certify(6, &saved(&State::empty(running.store.disk().nodes(RING)), 0..5)));
     }
 }
 
@@ -178,7 +183,7 @@ fn a_damaged_log_is_set_aside() {
 fn a_checkpoint_comes_back_and_never_moves_down() {
     let server = used_primary();
     let running = server.start();
-    running.checkpoint(server.certify(4, &State::empty(running.store.nodes(RING))));
+    running.checkpoint(server.certify(4, &State::empty(running.store.disk().nodes(RING))));
     drop(running);
     let running = server.start();
     let [snapshot] = &running.recovered.snapshots[..] else { panic!("one ring was checkpointed") };
@@ -190,10 +195,10 @@ fn a_checkpoint_comes_back_and_never_moves_down() {
 fn copied_nodes_are_readable_at_once_and_make_a_state() {
     let server = Server::new(Role::Secondary);
     let running = server.start();
-    let theirs = saved(&State::empty(running.store.nodes(RING)), 0..500);
+    let theirs = saved(&State::empty(running.store.disk().nodes(RING)), 0..500);
     let nodes = theirs.map().unflushed().iter().map(|node| (node.hash(), node.bytes().clone())).collect();
     running.store.write(Part::Tree, Write::Nodes(RING, nodes));
-    let ours = State::stored(theirs.root(), running.store.nodes(RING));
+    let ours = State::stored(theirs.root(), running.store.disk().nodes(RING));
     assert!(ours.latest(&key(7)).unwrap().is_some());
     running.checkpoint(server.certify(9, &ours));
     drop((running, theirs, ours));
@@ -209,12 +214,12 @@ fn the_cache_is_bounded_and_keeps_what_is_read() {
     let favourite = chunk(0, 10_000);
     for (id, bytes) in (0..1000).map(|number| chunk(number, 10_000)) {
         running.store.write(Part::Tree, Write::Cache(id, bytes.clone()));
-        assert_eq!(running.store.chunk(&favourite.0).as_ref(), Some(&favourite.1));
-        assert!(!running.store.keeps(&id));
+        assert_eq!(running.store.disk().chunk(&favourite.0).as_ref(), Some(&favourite.1));
+        assert!(!running.store.disk().keeps(&id));
         running.sync(Part::Tree);
     }
-    assert_eq!(running.store.chunk(&chunk(1, 10_000).0), None);
-    assert!(running.store.chunk(&chunk(990, 10_000).0).is_some());
+    assert_eq!(running.store.disk().chunk(&chunk(1, 10_000).0), None);
+    assert!(running.store.disk().chunk(&chunk(990, 10_000).0).is_some());
     drop(running);
     assert!(bytes_in(&server.path("cache")) <= 2 << 20);
 }

@@ -3,7 +3,7 @@
 use std::fs;
 use std::time::Duration;
 
-use keel_machine::{Disk, Part, Ticket, Write};
+use keel_machine::{Part, Ticket, Write};
 use keel_proof::map::each_hash;
 use keel_proof::state::State;
 use keel_proof::{Hash, Role};
@@ -15,7 +15,7 @@ const FILES: u64 = 4000;
 
 /// `None` unless every node is there.
 fn size_of_state(running: &Running, root: Hash) -> Option<u64> {
-    let (nodes, mut hashes) = (running.store.nodes(RING), Vec::new());
+    let (nodes, mut hashes) = (running.store.disk().nodes(RING), Vec::new());
     each_hash(&*nodes, root, |hash| hashes.push(*hash)).ok()?;
     hashes.iter().map(|hash| Some(nodes.node(hash).ok()?.bytes().len() as u64)).sum()
 }
@@ -29,7 +29,7 @@ fn server_with(grace: Duration) -> Server {
 
 /// Checkpoints a state for each height, in which a scattered tenth of the files is new. Gives the roots.
 fn churn(server: &Server, running: &Running, heights: std::ops::Range<u64>) -> Vec<Hash> {
-    let first = || saved(&State::empty(running.store.nodes(RING)), 0..FILES);
+    let first = || saved(&State::empty(running.store.disk().nodes(RING)), 0..FILES);
     let mut state = running.recovered.snapshots.first().map_or_else(first, |it| it.state.clone());
     let checkpoint = |height: u64| {
         state = saved(&state, (0..FILES / 10).map(|nth| (height * 997 + nth * nth) % FILES));
@@ -81,7 +81,7 @@ fn dead_nodes_leave_a_cache_that_has_room_for_them() {
 fn a_recovery_that_goes_back_brings_dead_nodes_to_life() {
     let server = server_with(Duration::ZERO);
     let running = server.start();
-    let kept = saved(&State::empty(running.store.nodes(RING)), 0..4 * FILES);
+    let kept = saved(&State::empty(running.store.disk().nodes(RING)), 0..4 * FILES);
     let last = server.certify(1, &kept);
     running.checkpoint(last.clone());
     // This retires the first nodes, which are due to go two checkpoints later.
@@ -90,7 +90,7 @@ fn a_recovery_that_goes_back_brings_dead_nodes_to_life() {
 
     // A copy finds every node on the disk, and so fetches none.
     let (lineage, root) = (server.recover(&last), kept.root());
-    let copied = State::stored(root, running.store.nodes(RING));
+    let copied = State::stored(root, running.store.disk().nodes(RING));
     (2..8).for_each(|height| running.checkpoint(certify(lineage.clone(), height, &copied, None)));
     drop((running, kept, last, lost, copied));
     let running = server.start();
@@ -108,14 +108,14 @@ fn a_ring_that_is_joined_again_at_once_is_not_deleted_for_having_been_left() {
             running.store.checkpoint(Part::Ring, Ticket(1), Vec::new());
             running.completions.recv().unwrap();
         };
-        let old = saved(&State::empty(running.store.nodes(RING)), 0..FILES);
+        let old = saved(&State::empty(running.store.disk().nodes(RING)), 0..FILES);
         running.checkpoint(server.certify(1, &old));
         running.store.write(Part::Ring, Write::Abandon(RING));
 
         let theirs = saved(&old, 0..10);
         let nodes = theirs.map().unflushed().iter().map(|node| (node.hash(), node.bytes().clone())).collect();
         running.store.write(Part::Tree, Write::Nodes(RING, nodes));
-        let copied = server.certify(2, &State::stored(theirs.root(), running.store.nodes(RING)));
+        let copied = server.certify(2, &State::stored(theirs.root(), running.store.disk().nodes(RING)));
         if !is_copied {
             rouse_the_lane();
         }
@@ -147,7 +147,7 @@ fn restarts_in_the_middle_of_a_collection_lose_nothing_and_leak_nothing() {
 fn a_copy_under_way_is_spared_and_what_its_middle_rounds_fetched_goes_in_the_end() {
     let server = server_with(Duration::ZERO);
     let running = server.start();
-    let ours = saved(&State::empty(running.store.nodes(RING)), 0..10);
+    let ours = saved(&State::empty(running.store.disk().nodes(RING)), 0..10);
     running.checkpoint(server.certify(1, &ours));
     let (mut theirs, mut roots) = (ours.clone(), Vec::new());
     for _round in 0..6 {
@@ -158,7 +158,7 @@ fn a_copy_under_way_is_spared_and_what_its_middle_rounds_fetched_goes_in_the_end
         roots.push(theirs.root());
     }
     assert!(roots.iter().all(|root| size_of_state(&running, *root).is_some()));
-    let copied = State::stored(theirs.root(), running.store.nodes(RING));
+    let copied = State::stored(theirs.root(), running.store.disk().nodes(RING));
     (2..8).for_each(|height| running.checkpoint(server.certify(height, &copied)));
     assert!(size_of_state(&running, roots[1]).is_none() && size_of_state(&running, roots[5]).is_some());
 }
@@ -168,7 +168,7 @@ fn a_lost_table_costs_nothing_and_a_damaged_node_only_itself() {
     let server = server_with(Duration::ZERO);
     let root = churn(&server, &server.start(), 0..1)[0];
     let nodes = {
-        let (source, mut nodes) = (server.start().store.nodes(RING), Vec::new());
+        let (source, mut nodes) = (server.start().store.disk().nodes(RING), Vec::new());
         each_hash(&*source, root, |hash| nodes.push((*hash, source.node(hash).unwrap().bytes().clone())))
             .unwrap();
         nodes
@@ -178,7 +178,7 @@ fn a_lost_table_costs_nothing_and_a_damaged_node_only_itself() {
     scribble(&files[0], 100);
     fs::remove_file(files[0].with_extension("table")).unwrap();
     let running = server.start();
-    let lost = |(hash, _): &&(Hash, _)| running.store.nodes(RING).node(hash).is_err();
+    let lost = |(hash, _): &&(Hash, _)| running.store.disk().nodes(RING).node(hash).is_err();
     assert_eq!(nodes.iter().filter(lost).count(), 1);
     let before = bytes_in(&server.path("nodes"));
     running.store.write(Part::Tree, Write::Nodes(RING, nodes));

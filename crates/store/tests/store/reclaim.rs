@@ -3,7 +3,7 @@
 use std::os::unix::fs::FileExt;
 use std::time::{Duration, Instant};
 
-use keel_machine::{Disk, Kept, Lease, Part, Pinned, Write};
+use keel_machine::{Kept, Lease, Part, Pinned, Write};
 use keel_proof::{Role, Time};
 
 use crate::files_in;
@@ -39,7 +39,7 @@ impl Running {
     }
 
     fn readable(&self) -> Vec<u64> {
-        (0..CHUNKS).filter(|number| self.store.chunk(&nth(*number).0).is_some()).collect()
+        (0..CHUNKS).filter(|number| self.store.disk().chunk(&nth(*number).0).is_some()).collect()
     }
 }
 
@@ -58,7 +58,7 @@ fn a_wasteful_pack_is_rewritten_while_its_other_chunks_stay_readable() {
     let (survivors, waste): (Vec<_>, Vec<_>) = (0..CHUNKS).partition(|number| number % 4 == 1);
     waste.into_iter().for_each(|number| running.discard(number));
     wait_until(|| {
-        assert!(survivors.iter().all(|number| running.store.keeps(&nth(*number).0)));
+        assert!(survivors.iter().all(|number| running.store.disk().keeps(&nth(*number).0)));
         !first.exists()
     });
     assert!(space(&server) < CHUNKS * SIZE as u64 * 3 / 10);
@@ -112,7 +112,7 @@ fn a_pin_spares_a_chunk_until_it_is_released() {
     for (before, kept) in [(LATER, true), (Time(2 * LATER.0), false)] {
         running.store.write(Part::Depot, Write::Unpin(RING, before));
         running.discard(1);
-        assert_eq!(running.store.keeps(&id), kept);
+        assert_eq!(running.store.disk().keeps(&id), kept);
     }
 }
 
@@ -121,7 +121,7 @@ fn a_rebuilt_index_says_that_it_has_lost_the_leases() {
     let (server, id) = (packed(), nth(1).0);
     server.start().store.write(Part::Depot, Write::Lease(id, Lease::Firm(LATER)));
     std::fs::remove_dir_all(server.path("index")).unwrap();
-    assert_eq!(server.start().store.kept(&id).unwrap().lease, Some(Kept::LOST_LEASE));
+    assert_eq!(server.start().store.disk().kept(&id).unwrap().lease, Some(Kept::LOST_LEASE));
 }
 
 #[test]

@@ -28,6 +28,7 @@ use crate::turn::Turn;
 use descent::{Base, Descent};
 use refill::Refill;
 
+pub use descent::NODES_A_FETCH;
 pub use supply::Supply;
 
 /// How long to wait for offers, unless one is recent or all have come.

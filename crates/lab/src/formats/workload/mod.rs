@@ -48,6 +48,10 @@ pub struct Cluster {
     pub secondaries_per_site: u32,
     /// Each secondary's `memory_bytes`.
     pub secondary_memory_bytes: Option<u64>,
+    /// Each primary's.
+    pub primary_memory_bytes: Option<u64>,
+    /// Each server's data is dropped from the page cache this often, as if the machine had little memory to spare.
+    pub drop_page_cache_ms: Option<u64>,
     pub sign_ms: f64,
     pub sync_ms: f64,
     pub delay_scale: f64,
@@ -202,6 +206,8 @@ impl Default for Cluster {
             primaries_per_site: 1,
             secondaries_per_site: 2,
             secondary_memory_bytes: None,
+            primary_memory_bytes: None,
+            drop_page_cache_ms: None,
             sign_ms: 0.0,
             sync_ms: 0.0,
             delay_scale: 1.0,

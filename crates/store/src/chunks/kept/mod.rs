@@ -22,6 +22,7 @@ use super::Pins;
 use super::pack::{self, Place, Writer};
 use crate::device::{self, Device};
 use crate::index::{Index, Table};
+use crate::page_cache::{self, PageCache};
 
 pub use reclaim::Compactor;
 
@@ -38,6 +39,7 @@ const UNINDEXED_BYTES: u64 = 32 << 20;
 pub struct Kept {
     folder: PathBuf,
     device: Device,
+    page_cache: Arc<PageCache>,
     index: Index,
     unindexed: Mutex<BTreeMap<ChunkId, Unindexed>>,
     lengths: Mutex<BTreeMap<u64, u64>>,
@@ -89,7 +91,12 @@ fn key(id: &ChunkId) -> Key {
 }
 
 impl Kept {
-    pub fn open(folder: PathBuf, device: Device, index: Index) -> io::Result<Self> {
+    pub fn open(
+        folder: PathBuf,
+        device: Device,
+        page_cache: Arc<PageCache>,
+        index: Index,
+    ) -> io::Result<Self> {
         fs::create_dir_all(&folder)?;
         let covered: BTreeMap<u64, u64> = index.all(Table::Packs).collect();
         // A pack that has gone keeps its number, with no length.
@@ -100,6 +107,7 @@ impl Kept {
         let kept = Self {
             folder,
             device,
+            page_cache,
             index,
             unindexed: Mutex::default(),
             lengths: Mutex::new(lengths.clone()),
@@ -221,6 +229,11 @@ impl Kept {
     }
 
     fn indexed(&self, id: &ChunkId) -> Option<Place> {
+        if self.lengths.lock().is_empty() {
+            return None;
+        }
+        // The index cannot tell what it has in memory.
+        page_cache::ask_to_wait().ok()?;
         let look = || self.index.get::<Place>(Table::Chunks, &key(id));
         // Its pack may have been rewritten and deleted since the first look.
         Some(look()?)
@@ -237,9 +250,15 @@ impl Kept {
     }
 
     fn read_at(&self, id: &ChunkId, place: Place) -> Option<Blob> {
-        let open = || File::open(device::numbered(&self.folder, place.pack)).map(Arc::new);
-        match self.readers.get_or_insert_with(&place.pack, open).and_then(|pack| place.read(&pack)) {
+        let open =
+            || page_cache::open_for_random_reads(&device::numbered(&self.folder, place.pack)).map(Arc::new);
+        match self
+            .readers
+            .get_or_insert_with(&place.pack, open)
+            .and_then(|pack| place.read(&self.page_cache, &pack))
+        {
             Ok(Some((found, bytes))) if found == *id => return Some(bytes),
+            Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
             // Running out of file descriptors, say, is no reason to forget a chunk.
             Err(error) if !device::is_damage(&error) => tracing::warn!("cannot read a pack: {error}"),
             _ => self.forget(id, place),

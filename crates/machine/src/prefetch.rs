@@ -1,0 +1,94 @@
+//! Prefetching, for a map that is larger than memory.
+//!
+//! A machine reads the disk on its own thread, so one slow read would stall every ring of the server. While the disk
+//! is [cold](Disk::is_cold), a machine therefore sets work aside, and has other threads run its lookups first, many
+//! at once. The lookups' results are thrown away. They only fill the caches, so they cannot change an answer.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use crate::{Action, Disk, Ticket};
+
+/// The most lookups that a part may have under way. This bounds both their queue and the memory of the waiting work.
+const MOST_LOOKUPS: usize = 4096;
+
+/// Waiting work counts as one more lookup for each so many bytes that it holds.
+const BYTES_PER_LOOKUP: usize = 8 * 1024;
+
+/// A dry run of some reads of the disk. It has no effect but on the caches.
+#[derive(Clone)]
+pub struct Lookup(Arc<ReadDisk>);
+
+type ReadDisk = dyn Fn(&dyn Disk) + Send + Sync;
+
+/// A part's work that waits for its lookups.
+pub struct Prefetcher<T> {
+    last: Ticket,
+    /// Each with what it counts towards [`MOST_LOOKUPS`]. Cancelled work is `None`, and counts until its lookups finish.
+    waiting: BTreeMap<Ticket, (Option<T>, usize)>,
+    load: usize,
+}
+
+impl Lookup {
+    pub fn new(read: impl Fn(&dyn Disk) + Send + Sync + 'static) -> Self {
+        Self(Arc::new(read))
+    }
+
+    pub fn run(&self, disk: &dyn Disk) {
+        (self.0)(disk);
+    }
+}
+
+impl<T> Default for Prefetcher<T> {
+    fn default() -> Self {
+        Self { last: Ticket(0), waiting: BTreeMap::new(), load: 0 }
+    }
+}
+
+impl<T> Prefetcher<T> {
+    /// Starts the lookups, and keeps `work`, which holds `bytes` of memory, until they have [finished](Self::finish).
+    ///
+    /// Gives `work` back if there is nothing to look up, or no room. The caller then does the work at once, and may
+    /// have to wait for the disk. So an overload is slower, but loses nothing.
+    pub fn start(&mut self, work: T, bytes: usize, lookups: Vec<Lookup>, out: &mut Vec<Action>) -> Option<T> {
+        if lookups.is_empty() || self.load >= MOST_LOOKUPS {
+            return Some(work);
+        }
+        let load = lookups.len() + bytes / BYTES_PER_LOOKUP;
+        self.load += load;
+        self.last.0 += 1;
+        self.waiting.insert(self.last, (Some(work), load));
+        out.push(Action::Prefetch(self.last, lookups));
+        None
+    }
+
+    /// For [`Input::Prefetched`](crate::Input::Prefetched).
+    pub fn finish(&mut self, ticket: Ticket) -> Option<T> {
+        let (work, load) = self.waiting.remove(&ticket)?;
+        self.load -= load;
+        work
+    }
+
+    /// Drops waiting work, such as that of a client that has gone.
+    pub fn cancel(&mut self, is_cancelled: impl Fn(&T) -> bool) {
+        self.waiting.values_mut().for_each(|(work, _)| drop(work.take_if(|work| is_cancelled(work))));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn waiting_work_is_bounded_in_lookups_and_in_bytes() {
+        for (lookups, bytes) in [(MOST_LOOKUPS, 0), (1, MOST_LOOKUPS * BYTES_PER_LOOKUP)] {
+            let (mut prefetcher, mut out) = (Prefetcher::default(), Vec::new());
+            let some = |count| vec![Lookup::new(|_| ()); count];
+            assert_eq!(prefetcher.start("large", bytes, some(lookups), &mut out), None);
+            assert_eq!(prefetcher.start("small", 0, some(1), &mut out), Some("small"));
+            assert_eq!(prefetcher.finish(Ticket(1)), Some("large"));
+            assert_eq!(prefetcher.start("small", 0, some(1), &mut out), None);
+            assert_eq!(out.len(), 2);
+        }
+    }
+}

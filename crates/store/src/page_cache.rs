@@ -1,0 +1,114 @@
+//! Reads of files, and whether they have to wait for the device.
+//!
+//! Every read first asks the kernel for the bytes without waiting. That tells the store that its data has outgrown
+//! the page cache, and lets a machine's thread try a lookup at no risk of a stall.
+
+use std::cell::Cell;
+use std::fs::File;
+use std::io::{self, ErrorKind};
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::{Duration, Instant};
+
+/// A disk counts as cold for this long after a read has missed the page cache.
+const COLD_FOR: Duration = Duration::from_secs(30);
+
+thread_local! {
+    /// Set during [`without_waiting`], to whether a read has been refused.
+    static REFUSED: Cell<Option<bool>> = const { Cell::new(None) };
+}
+
+pub struct PageCache {
+    /// The file system has no device behind it.
+    holds_everything: bool,
+    opened: Instant,
+    /// In milliseconds since it was opened.
+    cold_until: AtomicU64,
+}
+
+/// Runs `reads`, in which any read that would wait for the device fails. Tells whether none did.
+pub fn without_waiting(reads: impl FnOnce()) -> bool {
+    REFUSED.set(Some(false));
+    reads();
+    REFUSED.take() == Some(false)
+}
+
+/// For a read that may have to wait. It fails with [`ErrorKind::WouldBlock`] during [`without_waiting`].
+pub fn ask_to_wait() -> io::Result<()> {
+    if REFUSED.get().is_none() {
+        return Ok(());
+    }
+    REFUSED.set(Some(true));
+    Err(ErrorKind::WouldBlock.into())
+}
+
+impl PageCache {
+    pub fn under(folder: &Path) -> Self {
+        Self { holds_everything: os::is_in_memory(folder), opened: Instant::now(), cold_until: 0.into() }
+    }
+
+    pub fn is_cold(&self) -> bool {
+        let until = self.cold_until.load(Ordering::Relaxed);
+        until > 0 && self.opened.elapsed() < Duration::from_millis(until)
+    }
+
+    pub fn read(&self, file: &File, offset: u64, length: usize) -> io::Result<Vec<u8>> {
+        let mut bytes = vec![0; length];
+        if self.holds_everything {
+            return file.read_exact_at(&mut bytes, offset).map(|()| bytes);
+        }
+        let cached = os::read_cached(file, &mut bytes, offset);
+        if cached < length {
+            self.cold_until.store((self.opened.elapsed() + COLD_FOR).as_millis() as u64, Ordering::Relaxed);
+            ask_to_wait()?;
+            file.read_exact_at(&mut bytes[cached..], offset + cached as u64)?;
+        }
+        Ok(bytes)
+    }
+}
+
+/// Opens a file of which scattered pieces will be read. The kernel's readahead would multiply each read.
+pub fn open_for_random_reads(path: &Path) -> io::Result<File> {
+    File::open(path).inspect(os::advise_random_reads)
+}
+
+#[cfg(target_os = "linux")]
+mod os {
+    use std::io::IoSliceMut;
+
+    use rustix::fs::{Advice, fadvise, statfs};
+    use rustix::io::{ReadWriteFlags, preadv2};
+
+    use super::{File, Path};
+
+    const TMPFS_MAGIC: u64 = 0x0102_1994;
+
+    pub fn is_in_memory(folder: &Path) -> bool {
+        statfs(folder).is_ok_and(|system| system.f_type as u64 == TMPFS_MAGIC)
+    }
+
+    /// Gives how many bytes were read. That is none on a file system that cannot say what is cached.
+    pub fn read_cached(file: &File, bytes: &mut [u8], offset: u64) -> usize {
+        preadv2(file, &mut [IoSliceMut::new(bytes)], offset, ReadWriteFlags::NOWAIT).unwrap_or(0)
+    }
+
+    pub fn advise_random_reads(file: &File) {
+        _ = fadvise(file, 0, None, Advice::Random);
+    }
+}
+
+#[cfg(not(target_os = "linux"))]
+mod os {
+    use super::{File, Path};
+
+    pub fn is_in_memory(_: &Path) -> bool {
+        false
+    }
+
+    pub fn read_cached(_: &File, _: &mut [u8], _: u64) -> usize {
+        0
+    }
+
+    pub fn advise_random_reads(_: &File) {}
+}

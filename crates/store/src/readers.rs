@@ -1,0 +1,100 @@
+//! The threads that run one part's prefetches. Each blocks on one read, so together they keep the device's queue full.
+//!
+//! A thread starts only when all the others are busy, so a server whose data fits in memory has none.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::thread::{self, JoinHandle};
+
+use keel_machine::{Disk, Lookup};
+use parking_lot::{Condvar, Mutex, MutexGuard};
+
+const MOST_THREADS: usize = 16;
+
+pub struct Readers {
+    name: &'static str,
+    pool: Arc<Pool>,
+}
+
+struct Pool {
+    disk: Arc<dyn Disk>,
+    state: Mutex<State>,
+    queued: Condvar,
+}
+
+#[derive(Default)]
+struct State {
+    /// Oldest first.
+    lookups: VecDeque<(Lookup, Arc<OnFinish>)>,
+    threads: Vec<JoinHandle<()>>,
+    is_closed: bool,
+}
+
+/// The lookups of one prefetch share it, so it is dropped after the last of them.
+struct OnFinish(Box<dyn Fn() + Send + Sync>);
+
+impl Drop for OnFinish {
+    fn drop(&mut self) {
+        (self.0)();
+    }
+}
+
+impl Readers {
+    pub fn new(name: &'static str, disk: Arc<dyn Disk>) -> Self {
+        Self { name, pool: Arc::new(Pool { disk, state: Mutex::default(), queued: Condvar::new() }) }
+    }
+
+    /// Calls `finished` once every lookup has run.
+    pub fn start(&self, lookups: Vec<Lookup>, finished: impl Fn() + Send + Sync + 'static) {
+        let (finished, count) = (Arc::new(OnFinish(Box::new(finished))), lookups.len());
+        let mut state = self.pool.state.lock();
+        state.lookups.extend(lookups.into_iter().map(|lookup| (lookup, Arc::clone(&finished))));
+        for _ in 0..count.min(MOST_THREADS) {
+            if !self.pool.queued.notify_one() && state.threads.len() < MOST_THREADS {
+                let pool = Arc::clone(&self.pool);
+                state.threads.extend(thread::Builder::new().name(self.name.into()).spawn(move || pool.run()));
+            }
+        }
+        // If no thread can be started, the machine must read for itself.
+        if state.threads.is_empty() {
+            state.lookups.clear();
+        }
+    }
+}
+
+/// Runs lookups on threads of their own, and returns after the last.
+pub fn run_all(disk: &dyn Disk, lookups: &[Lookup]) {
+    thread::scope(|scope| {
+        for share in lookups.chunks(lookups.len().div_ceil(MOST_THREADS).max(1)) {
+            // A lookup that is not run is only slower later.
+            _ = thread::Builder::new().spawn_scoped(scope, move || share.iter().for_each(|it| it.run(disk)));
+        }
+    });
+}
+
+impl Drop for Readers {
+    fn drop(&mut self) {
+        let threads = {
+            let mut state = self.pool.state.lock();
+            state.is_closed = true;
+            std::mem::take(&mut state.threads)
+        };
+        self.pool.queued.notify_all();
+        threads.into_iter().for_each(|thread| drop(thread.join()));
+    }
+}
+
+impl Pool {
+    fn run(&self) {
+        let mut state = self.state.lock();
+        while !state.is_closed {
+            match state.lookups.pop_front() {
+                Some((lookup, finished)) => MutexGuard::unlocked(&mut state, move || {
+                    lookup.run(&*self.disk);
+                    drop(finished);
+                }),
+                None => self.queued.wait(&mut state),
+            }
+        }
+    }
+}

@@ -1,0 +1,124 @@
+//! What the store's threads have in common, which is also the [`Disk`] that the machines read.
+
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use keel_machine::{Disk, Lookup, Space};
+use keel_proof::content::ChunkId;
+use keel_proof::map::NodeSource;
+use keel_proof::{Blob, RingId};
+use parking_lot::Mutex;
+
+use crate::chunks::{self, Cache, Hot, Kept};
+use crate::device::{self, Device};
+use crate::index::{Index, Table};
+use crate::nodes::Nodes;
+use crate::page_cache::{self, PageCache};
+use crate::{Completion, Config, readers};
+
+/// Every save asks whether the disk is nearly full. The file system is asked this often.
+const SPACE_CHECK_SPACING: Duration = Duration::from_millis(20);
+
+pub struct Shared {
+    pub folder: PathBuf,
+    pub device: Device,
+    pub index: Index,
+    pub kept: Arc<Kept>,
+    pub cache: Cache,
+    pub hot: Hot,
+    pub nodes: Arc<Nodes>,
+    pub report: Box<dyn Fn(Completion) + Send + Sync>,
+    page_cache: Arc<PageCache>,
+    /// When the file system was last asked, and whether it was nearly full.
+    space_check: Mutex<Option<(Instant, bool)>>,
+}
+
+impl Shared {
+    pub fn open(
+        folder: &Path,
+        config: &Config,
+        report: Box<dyn Fn(Completion) + Send + Sync>,
+    ) -> io::Result<Self> {
+        let device = Device { sync_delay: config.sync_delay };
+        let page_cache = Arc::new(PageCache::under(folder));
+        // First, since it frees space.
+        let cache_bytes = config.cache_bytes - config.hot_bytes();
+        let cache = Cache::open(folder.join("cache"), cache_bytes, Arc::clone(&page_cache))?;
+        let index = Index::open(folder.join("index"), device, config.memory_bytes / 4)?;
+        let kept =
+            Arc::new(Kept::open(folder.join("packs"), device, Arc::clone(&page_cache), index.clone())?);
+        let nodes =
+            Nodes::open(folder.join("nodes"), device, Arc::clone(&page_cache), config.memory_bytes / 2)?;
+        device.sync_folder(folder)?;
+        Ok(Self {
+            folder: folder.into(),
+            device,
+            index,
+            kept,
+            cache,
+            hot: chunks::hot(config.hot_bytes()),
+            nodes: Arc::new(nodes),
+            report,
+            page_cache,
+            space_check: Mutex::default(),
+        })
+    }
+}
+
+impl Disk for Shared {
+    fn nodes(&self, ring: RingId) -> Arc<dyn NodeSource> {
+        self.nodes.source(ring)
+    }
+
+    fn chunk(&self, id: &ChunkId) -> Option<Blob> {
+        self.hot.get(id).or_else(|| {
+            let bytes = self.cache.read(id).or_else(|| self.kept.read(id))?;
+            self.hot.insert(*id, bytes.clone());
+            Some(bytes)
+        })
+    }
+
+    fn is_sound(&self, id: &ChunkId) -> bool {
+        self.kept.read(id).is_some()
+    }
+
+    fn scrubbed(&self) -> Option<Blob> {
+        self.index.get(Table::Scrub, &())
+    }
+
+    fn kept(&self, id: &ChunkId) -> Option<keel_machine::Kept> {
+        self.kept.describe(id)
+    }
+
+    fn size(&self, id: &ChunkId) -> Option<u64> {
+        self.kept.size(id)
+    }
+
+    fn kept_after(&self, after: Option<ChunkId>, limit: usize) -> Vec<(ChunkId, keel_machine::Kept)> {
+        self.kept.list(after, limit)
+    }
+
+    fn nearly_full(&self) -> bool {
+        let mut check = self.space_check.lock();
+        check.take_if(|(at, _)| at.elapsed() >= SPACE_CHECK_SPACING);
+        check.get_or_insert_with(|| (Instant::now(), device::nearly_full(&self.folder))).1
+    }
+
+    fn is_cold(&self) -> bool {
+        self.page_cache.is_cold()
+    }
+
+    fn try_in_memory(&self, lookup: &Lookup) -> bool {
+        page_cache::without_waiting(|| lookup.run(self))
+    }
+
+    fn prefetch_and_wait(&self, lookups: Vec<Lookup>) {
+        readers::run_all(self, &lookups);
+    }
+
+    fn space(&self) -> Option<Space> {
+        device::space_under(&self.folder)
+    }
+}

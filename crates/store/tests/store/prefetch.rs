@@ -1,0 +1,56 @@
+//! Reads that would wait for the device, and the threads that make them ahead of a machine.
+
+use std::fs::File;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+
+use keel_machine::{Lookup, Part, Ticket, Write};
+use keel_proof::Role;
+use keel_proof::state::State;
+use keel_store::Completion;
+
+use crate::files_in;
+use crate::fixture::{RING, Server, chunk, key, saved};
+
+#[cfg(target_os = "linux")]
+#[test]
+fn a_read_that_will_not_wait_takes_nothing_for_damaged() {
+    let mut server = Server::new(Role::Primary);
+    server.config.memory_bytes = 16 << 10;
+    let running = server.start();
+    let (kept, cached) = (chunk(1, 50_000), chunk(2, 50_000));
+    running.store.write(Part::Tree, Write::Chunk(kept.0, kept.1.clone()));
+    running.store.write(Part::Tree, Write::Cache(cached.0, cached.1.clone()));
+    let disk = running.store.disk();
+    let state = saved(&State::empty(disk.nodes(RING)), 0..1000);
+    running.checkpoint(server.certify(1, &state));
+    running.sync(Part::Tree);
+    for file in files_in(server.folder.path()).iter().filter_map(|path| File::open(path).ok()) {
+        file.sync_data().unwrap();
+        rustix::fs::fadvise(file, 0, None, rustix::fs::Advice::DontNeed).unwrap();
+    }
+
+    let stored = State::stored(state.root(), disk.nodes(RING));
+    let (ids, looked_up) = ([kept.0, cached.0], stored.clone());
+    let is_in_memory = disk.try_in_memory(&Lookup::new(move |disk| {
+        ids.iter().for_each(|id| drop(disk.chunk(id)));
+        _ = looked_up.latest(&key(500));
+    }));
+    // A temporary folder may have no device behind it.
+    assert_eq!(disk.is_cold(), !is_in_memory);
+    assert_eq!(ids.map(|id| disk.chunk(&id)), [Some(kept.1), Some(cached.1)]);
+    assert!(stored.latest(&key(500)).unwrap().is_some());
+}
+
+#[test]
+fn a_prefetch_is_reported_after_its_last_lookup() {
+    let (server, count) = (Server::new(Role::Secondary), Arc::new(AtomicUsize::new(0)));
+    let (running, counter) = (server.start(), Arc::clone(&count));
+    let lookup = Lookup::new(move |_| _ = counter.fetch_add(1, Ordering::SeqCst));
+    for round in 1..=20 {
+        running.store.prefetch(Part::Tree, Ticket(round), vec![lookup.clone(); 100]);
+        let completion = running.completions.recv().unwrap();
+        assert!(matches!(completion, Completion::Prefetched(Part::Tree, ticket) if ticket.0 == round));
+        assert_eq!(count.load(Ordering::SeqCst) as u64, 100 * round);
+    }
+}
