@@ -42,6 +42,8 @@ pub struct Recovery {
     pub survivors: Vec<ServerId>,
     /// The members that have some of the ring's data, and no key.
     pub keyless: Vec<ServerId>,
+    /// The servers that are copying the ring's data to join it, which a handover may have named as members.
+    pub joiners: Vec<ServerId>,
     pub next: Committee,
 }
 
@@ -126,7 +128,11 @@ impl<L: Line> Operator<L> {
             ..old.successor(View(0))
         };
         next.check_shape().map_err(|_| Error::TooFewSites(ring))?;
-        Ok(Recovery { found: found.clone(), survivors, keyless, next })
+        let is_joining = |server: &ServerId| {
+            old.member(*server).is_err() && !lost.contains(server) && !found.is(*server, Activity::Retired)
+        };
+        let joiners = found.seats.keys().copied().filter(is_joining).collect();
+        Ok(Recovery { found: found.clone(), survivors, keyless, joiners, next })
     }
 
     /// Runs until the rings save again and their new members hold all their content. One ring's failure does
@@ -182,6 +188,11 @@ impl<L: Line> Operator<L> {
         let fenced = self.insist(found, holders, &instruction, what, is_fenced, suffice).await?;
 
         let Some(highest) = highest_kept(&fenced, holders) else { return Ok(self.start_of_epoch(found)) };
+        // Rule F2. Someone may hold this handover's certificate, so no quorum of the next epoch may be left to vote.
+        if highest.head.handover.is_some() {
+            let everyone = [&holders[..], &plan.joiners].concat();
+            self.insist(found, &everyone, &instruction, what, is_fenced, |done| done == everyone).await?;
+        }
         instruction.prepared = Some(Arc::clone(&highest));
         let holds = |now: &RingSurvey, server| {
             highest_kept(now, &[server]).is_some_and(|kept| kept.position() >= highest.position())

@@ -51,6 +51,7 @@ impl Checkpoints {
         self.updates = updates;
         step.out.push(Action::Write(Write::Mark));
         step.log_key();
+        step.log_fences();
         for seat in seats.iter() {
             seat.restate(step);
         }

@@ -24,6 +24,7 @@
 mod blocks;
 mod catalog_key;
 mod checkpoint;
+mod fences;
 mod keyring;
 mod pace;
 mod pacemaker;

@@ -54,11 +54,11 @@ pub struct Primary {
 
 impl Primary {
     pub fn new(context: Context, recovered: &Recovered, now: Now) -> Self {
-        let Log { keys, seats: logs } = Log::read(&recovered.records);
+        let Log { keys, fences, seats: logs } = Log::read(&recovered.records);
         let key_is_new = keys.is_none();
         let sealer = Sealer::new(Keyring::new(keys.unwrap_or_else(|| Seeds::fresh(context.entropy))));
         let mut checkpoints = Checkpoints::new(now.instant, Hash::of("keel/phase", &context.entropy).0[0]);
-        let mut shared = Shared::new(context, sealer);
+        let mut shared = Shared::new(context, sealer, fences);
         // Recovery only repeats what was done before, so its actions are dropped. Pins do not last, though.
         let mut pins = Vec::new();
         let seats = Seats::recover(

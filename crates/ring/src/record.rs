@@ -6,6 +6,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use keel_proof::{Blob, Block, Evidence, Mandate, Quorum, RingId, SecretKey, Succession, VotingKeys, encode};
 
+use crate::fences::Fences;
 use crate::keyring::Seeds;
 use crate::pbft::{self, VoteState};
 
@@ -14,6 +15,7 @@ pub(crate) enum Record {
     /// The seeds of the voting keys. They live here so that the keys and the votes are lost together.
     Key(Seeds),
     Seat(RingId, SeatRecord),
+    Fences(Fences),
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -42,6 +44,7 @@ impl From<pbft::Record> for SeatRecord {
 #[derive(Default)]
 pub(crate) struct Log {
     pub keys: Option<Seeds>,
+    pub fences: Fences,
     pub seats: BTreeMap<RingId, Vec<SeatRecord>>,
 }
 
@@ -53,6 +56,7 @@ impl Log {
             match borsh::from_slice(bytes) {
                 Ok(Record::Key(seeds)) => log.keys = Some(seeds),
                 Ok(Record::Seat(ring, record)) => log.seats.entry(ring).or_default().push(record),
+                Ok(Record::Fences(fences)) => log.fences = fences,
                 Err(_) => return Self::default(),
             }
         }
@@ -101,11 +105,15 @@ mod tests {
         let with_an_older = encode(&(0u8, vec![[6u8; 32]], [7u8; 32], [8u8; 32]));
         assert_eq!(Vec::from_iter(keys_in(&with_an_older).iter().map(|key| key.seed()[0])), [6, 7, 8]);
 
+        let mut fences = Fences::default();
+        fences.add(RingId(9), Epoch(1));
+        assert_eq!(encode(&Record::Fences(fences)), encode(&(2u8, 1u32, 9u64, 1u64)));
+
         // Each kind, with every field zero.
         let zeros = |tag: u8| [&encode(&(1u8, 9u64, tag))[..], &[0; 1024]].concat();
         let kinds = (0..).map_while(|tag| Record::deserialize(&mut &*zeros(tag)).ok()).map(|record| {
             let kind = match &record {
-                Record::Key(_) => "key",
+                Record::Key(_) | Record::Fences(_) => "of no ring",
                 Record::Seat(ring, _) if *ring != RingId(9) => "of another ring",
                 Record::Seat(_, SeatRecord::Block(_)) => "block",
                 Record::Seat(_, SeatRecord::Promise(_)) => "promise",

@@ -9,6 +9,7 @@ use keel_wire::reply::Reply;
 use keel_wire::ring::Echo;
 use keel_wire::{Message, Tag};
 
+use crate::fences::Fences;
 use crate::keyring::Keyring;
 use crate::pace::Pace;
 use crate::pacemaker::{MeasuredDelay, Throughput};
@@ -23,6 +24,7 @@ pub(crate) struct Step<'a> {
     pub now: Now,
     pub context: &'a Context,
     pub sealer: &'a mut Sealer,
+    pub fences: &'a mut Fences,
     pub delay: &'a MeasuredDelay,
     pub throughput: &'a mut Throughput,
     pub liars: &'a mut BanList,
@@ -35,6 +37,7 @@ pub(crate) struct Step<'a> {
 pub(crate) struct Shared {
     pub context: Context,
     pub sealer: Sealer,
+    fences: Fences,
     pub delay: MeasuredDelay,
     throughput: Throughput,
     liars: BanList,
@@ -43,10 +46,11 @@ pub(crate) struct Shared {
 }
 
 impl Shared {
-    pub fn new(context: Context, sealer: Sealer) -> Self {
+    pub fn new(context: Context, sealer: Sealer, fences: Fences) -> Self {
         Self {
             context,
             sealer,
+            fences,
             delay: MeasuredDelay::default(),
             throughput: Throughput::default(),
             liars: BanList::default(),
@@ -60,6 +64,7 @@ impl Shared {
             now,
             context: &self.context,
             sealer: &mut self.sealer,
+            fences: &mut self.fences,
             delay: &self.delay,
             throughput: &mut self.throughput,
             liars: &mut self.liars,
@@ -97,6 +102,12 @@ impl Step<'_> {
 
     pub fn log_key(&mut self) {
         self.out.push(Action::Write(Write::Record(encode(&Record::Key(self.sealer.keys.seeds())).into())));
+    }
+
+    pub fn log_fences(&mut self) {
+        if !self.fences.is_empty() {
+            self.out.push(Action::Write(Write::Record(encode(&Record::Fences(self.fences.clone())).into())));
+        }
     }
 
     /// Logs the keys that we have now, and has all earlier ones removed from the disk by the next checkpoints.

@@ -84,13 +84,16 @@ impl Seat {
     fn fence(&mut self, step: &mut Step, epoch: Epoch) {
         if epoch == self.pbft.committee().epoch && !self.pbft.state().fenced {
             step.rare(self.ring(), RareEvent::WasFenced);
+            step.fences.add(self.ring(), epoch);
+            step.log_fences();
             self.agree(step, |pbft, ctx| pbft.fence(ctx));
             self.fence_sync = step.sealer.sync_soon();
         }
     }
 
     pub fn report(&self, step: &Step) -> SeatReport {
-        let activity = if self.pbft.state().fenced && step.sealer.is_synced(self.fence_sync) {
+        let is_fenced = self.pbft.state().fenced || self.is_member() && step.fences.carry_into(&self.lineage);
+        let activity = if is_fenced && step.sealer.is_synced(self.fence_sync) {
             Activity::Fenced
         } else if !self.wants_a_seat() {
             Activity::Retired

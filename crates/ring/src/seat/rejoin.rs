@@ -109,7 +109,7 @@ impl Seat {
 
     pub(super) fn may_sign(&self, step: &Step) -> bool {
         let able = self.rejoin.is_done() && !self.catch_up.is_damaged();
-        able && self.holds_the_rings_key(step)
+        able && self.holds_the_rings_key(step) && !step.fences.carry_into(&self.lineage)
     }
 
     fn holds_the_rings_key(&self, step: &Step) -> bool {

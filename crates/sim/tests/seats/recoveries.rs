@@ -1,6 +1,6 @@
 //! Recovering a ring that has lost its quorum, and what its users make of that.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
@@ -11,14 +11,14 @@ use keel_client::Error;
 use keel_client::core::Recency;
 use keel_machine::RareEvent;
 use keel_proof::{Command, Hash, Head, Op, Order, Phase, RingId, ServerId, VersionNumber};
-use keel_sim::{Damage, Node, Sim, key};
+use keel_sim::{Damage, Job, Node, Sim, key};
 use keel_wire::Message;
 use keel_wire::admin::HeldRing;
 use keel_wire::reply::Reply;
 use keel_wire::ring::{ToMember, ToRing};
 
 use crate::{JOB, LARGE, RING, audit, begin_replacing, between_members, cluster};
-use crate::{keep_saving, read, save, secs, servers};
+use crate::{begin_save, keep_saving, read, save, saved, secs, servers};
 
 /// Gives the heads that the rings go on from.
 fn recover(sim: &mut Sim, lost: &[ServerId]) -> Result<Vec<Head>, JobError> {
@@ -402,6 +402,76 @@ fn whoever_saw_a_handover_that_the_survivors_only_prepared_follows_the_recovery(
     assert!(heads.last().unwrap().handover.is_some());
     assert_eq!(save(&mut sim, 1, 100), VersionNumber(2));
     audit(&mut sim, VersionNumber(2));
+}
+
+/// Server 1 is the liar. It alone gets the certificate of the handover that replaces server 3, and keeps it to itself
+/// until the flag is set. Server 2 is then lost.
+fn withhold_a_handover(sim: &mut Sim) -> Rc<Cell<bool>> {
+    let liar = Node::Server(ServerId(1));
+    save(sim, 0, 100);
+    let (mut handover, is_revealed) = (None::<Hash>, Rc::new(Cell::new(false)));
+    let revealed = Rc::clone(&is_revealed);
+    sim.lose(move |from, to, message| match between_members(message) {
+        _ if revealed.get() => false,
+        Some(ToMember::Propose { parcel, .. }) if parcel.block.head.handover.is_some() => {
+            handover = Some(parcel.block.head.hash());
+            false
+        }
+        Some(ToMember::Vote(vote)) if vote.phase == Phase::Commit => {
+            Some(vote.ballot.head) == handover && to != liar
+        }
+        _ => handover.is_some() && from == liar,
+    });
+    begin_replacing(sim, servers([3]));
+    assert!(sim.run_until(JOB, |sim| !sim.members(RING).contains(&ServerId(3))));
+    sim.cut_power(ServerId(2));
+    is_revealed
+}
+
+fn begin_recovery(sim: &mut Sim, archive: &Archive) -> Job<Result<Head, JobError>> {
+    let archive = archive.clone();
+    sim.operate(async move |operator| {
+        let mut plans = operator.plan_recovery(&operator.survey().await, &servers([1, 2])).await;
+        operator.recover(&archive, &[plans.remove(&RING).unwrap()?], |_| {}).await?.remove(0)
+    })
+}
+
+/// An unfenced joiner could help to make a quorum in the epoch that the recovery skips.
+#[test]
+fn no_recovery_from_a_handover_is_signed_until_the_joiners_are_fenced() {
+    let (mut sim, archive) = (cluster(1, [3, 1, 2]), Archive::default());
+    withhold_a_handover(&mut sim);
+    let joiner = Node::Server(sim.shape.spare(0));
+    sim.lose(move |_, to, message| to == joiner && matches!(message, Message::Ring(ToRing::Obey(..))));
+    let job = begin_recovery(&mut sim, &archive);
+    assert!(matches!(sim.finish(&job, JOB), Some(Err(JobError::Stuck { .. }))));
+    assert!(archive.recoveries().is_empty());
+}
+
+/// If the fenced members voted in the handover's epoch, the recovery would drop whatever that epoch had saved.
+#[test]
+fn a_handover_that_is_revealed_after_the_fence_saves_nothing_for_the_recovery_to_drop() {
+    let (mut sim, archive) = (cluster(1, [3, 1, 2]), Archive::default());
+    let is_revealed = withhold_a_handover(&mut sim);
+    sim.lose(|_, _, message| {
+        matches!(message, Message::Ring(ToRing::Obey(_, it)) if matches!(it.mandate.order.command, Command::Recover { .. }))
+    });
+    let job = begin_recovery(&mut sim, &archive);
+    assert!(sim.run_until(JOB, |_| archive.recoveries().len() == 2));
+
+    // A fence outlasts a checkpoint and a restart.
+    sim.run_for(secs(12));
+    sim.cut_power(ServerId(0));
+    sim.start(ServerId(0));
+    is_revealed.set(true);
+    let during = begin_save(&mut sim, 0, 100);
+    sim.run_for(secs(10));
+    assert_eq!(sim.history.call(during).outcome(), None);
+    sim.reconnect();
+    sim.finish(&job, JOB).expect("the job ends").unwrap();
+    assert_eq!(saved(&mut sim, during), VersionNumber(2));
+    assert_eq!(save(&mut sim, 3, 100), VersionNumber(3));
+    audit(&mut sim, VersionNumber(3));
 }
 
 #[test]
