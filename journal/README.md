@@ -20,6 +20,7 @@ the day it was written, and [docs/benchmarks.md](../docs/benchmarks.md) has the 
 - [Judging a ring by its certificates](judging-a-ring.md): `status`, `recover`, and jobs that end
 - [Changing a whole project](changing-a-whole-project.md): settings, removal and new owners, when it spans rings
 - [Keys that are stolen later](keys-that-are-stolen-later.md): past members and retired administrators
+- [Groups, caps, and a folder at a moment](groups-and-caps.md): where a membership lives, and a quota that no owner can raise
 
 **Reads and clients**
 - [The trees of secondaries](the-trees-of-secondaries.md): who follows whom

@@ -8,6 +8,7 @@
 pub mod status;
 pub mod words;
 
+mod cap;
 mod exhibit;
 mod line;
 mod liveness;

@@ -2,8 +2,9 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use futures_util::future::{join_all, try_join_all};
-use keel_client::{Pick, Recency, User};
-use keel_proof::catalog::{Invitation, Record, user_key};
+use keel_client::{Client, MissedRings, Pick, Recency, User};
+use keel_proof::catalog::{Invitation, Record, invitation_key, membership_key, user_key};
+use keel_proof::group::Group;
 use keel_proof::{Command, Document, Key, Op, Order, ProjectId, PublicKey, RingId, Roster, SecretKey};
 use keel_proof::{SiteId, Succession, Time};
 
@@ -28,15 +29,42 @@ impl Document for Invite {
 }
 
 impl Invite {
-    /// Enrols this user's key. It is safe to do again.
-    pub async fn redeem(&self, user: &User) -> Result<(), keel_client::Error> {
+    fn new(client: &Client, ticket: &SecretKey) -> Self {
+        let (roster, catalog) = (client.directory().roster(), client.catalog_successions());
+        Self { roster, catalog, site: client.site(), ticket: ticket.seed() }
+    }
+
+    /// An invitation that needs no administrator. Its user joins the manager's group.
+    pub async fn by_manager(
+        manager: &User,
+        group: &Group,
+        name: &str,
+        expires: Time,
+    ) -> Result<Self, keel_client::Error> {
+        let ticket = keel_net::random_key();
+        manager.client().refresh_layout().await?;
+        manager.invite(group, name, ticket.public(), expires).await?;
+        Ok(Self::new(manager.client(), &ticket))
+    }
+
+    /// Enrols this user's key. If a manager issued the invitation, it also tells every ring that the user is in the
+    /// manager's group. It is safe to do again.
+    pub async fn redeem(&self, user: &User) -> Result<MissedRings, keel_client::Error> {
         user.client().follow(RingId::CATALOG, &self.catalog).map_err(keel_client::Error::Invalid)?;
+        let bearer = user.client().user(SecretKey::from_seed(self.ticket));
         if user.enrolment(Recency::Fresh).await?.is_none() {
-            let bearer = user.client().user(SecretKey::from_seed(self.ticket));
             let request = bearer.prepare(Key::new(ProjectId::CATALOG, ""), Op::Enrol(user.key()))?;
             bearer.submit(&request).await?.saved()?;
         }
-        Ok(())
+        if let Some(Record::Invitation(invitation)) =
+            user.record(invitation_key(&bearer.key()), Recency::Fresh).await?
+            && let Some(membership) =
+                invitation.inviter.map(|inviter| membership_key(&inviter.group, &user.key()))
+            && user.record(membership.clone(), Recency::NEVER_BACKWARD).await?.is_some()
+        {
+            return user.spread(membership).await;
+        }
+        Ok(Vec::new())
     }
 }
 
@@ -63,11 +91,11 @@ impl Operator<Remote> {
         name: &str,
         expires: Time,
     ) -> Result<Invite, Error> {
-        let (ticket, client) = (keel_net::random_key(), self.user().client());
-        let invitation = Invitation { ticket: ticket.public(), name: name.to_owned(), expires };
+        let ticket = keel_net::random_key();
+        let invitation =
+            Invitation { ticket: ticket.public(), name: name.to_owned(), expires, inviter: None };
         self.publish(authority, vec![Record::Invitation(invitation)]).await?;
-        let (roster, catalog) = (client.directory().roster(), client.catalog_successions());
-        Ok(Invite { roster, catalog, site: client.site(), ticket: ticket.seed() })
+        Ok(Invite::new(self.user().client(), &ticket))
     }
 
     /// Takes the retired administrators' say away in every ring. Gives the rings that did not answer. It is
@@ -87,12 +115,6 @@ impl Operator<Remote> {
         &self,
         revoked: &PublicKey,
     ) -> Result<Vec<(RingId, keel_client::Error)>, Error> {
-        let (user, directory) = (self.user(), self.user().client().directory());
-        let fact = user.prove(user_key(revoked), Recency::Fresh).await?;
-        let rings = directory.rings.values().filter(|founded| founded.ring != RingId::CATALOG);
-        let imports = rings.map(async |founded| {
-            user.import(fact.clone(), &founded.range).await.err().map(|error| (founded.ring, error))
-        });
-        Ok(join_all(imports).await.into_iter().flatten().collect())
+        Ok(self.user().spread(user_key(revoked)).await?)
     }
 }

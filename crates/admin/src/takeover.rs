@@ -9,7 +9,7 @@ use keel_proof::{Command, KeyRange, Op, PublicKey, SetOwner};
 use crate::{Authority, Error, Operator, Remote};
 
 /// Time for administrators on other machines to sign.
-const ORDER_LIFETIME: Duration = Duration::from_secs(24 * 3600);
+pub(crate) const ORDER_LIFETIME: Duration = Duration::from_secs(24 * 3600);
 
 impl Operator<Remote> {
     /// Makes `owner` an owner in every ring of the project. If it is cut short, calling it again finishes the job.

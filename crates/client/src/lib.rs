@@ -33,12 +33,16 @@ mod error;
 mod handle;
 mod keeper;
 mod profile;
+mod text;
 mod ticket;
 
 pub use crate::core::{Prepared, Recency};
 pub use certified::Certified;
 pub use error::{Account, Class, Error, Trouble, Witness};
+pub use handle::{Access, Change, ChangesPage, DeletedFile, DeletedPage, Earlier, Identity, IdentityKind};
 pub use handle::{Applied, Client, Draft, File, Page, Paging, Pick, Staged, User, WHOLE, moves_that_fit};
+pub use handle::{MissedRings, divide_quota};
 pub use keeper::Keeper;
 pub use profile::{HOME_VARIABLE, Profile};
+pub use text::printable;
 pub use ticket::Ticket;

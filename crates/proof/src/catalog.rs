@@ -3,6 +3,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use crate::group::{Group, Inviter, Membership};
 use crate::limits::ENTRY_BYTES;
 use crate::removal::Removal;
 use crate::{Administrators, Answer, Blob, Committee, Cut, Invalid, Key, Metadata, Op, ProjectId, PublicKey};
@@ -14,6 +15,10 @@ const LABEL: &str = "record";
 pub const LAYOUT: &str = "layout/";
 
 pub const USERS: &str = "users/";
+
+pub const GROUPS: &str = "groups/";
+
+pub const MEMBERSHIPS: &str = "members/";
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Record {
@@ -34,6 +39,8 @@ pub enum Record {
     },
     Invitation(Invitation),
     Removal(Removal),
+    Group(Group),
+    Membership(Membership),
 }
 
 /// The newest epoch of a ring that the catalog has been shown. Whoever knows it believes no earlier one.
@@ -51,6 +58,8 @@ pub struct Invitation {
     pub name: String,
     /// Using it or withdrawing it sets this to zero.
     pub expires: Time,
+    /// `None` if the administrators issued it.
+    pub inviter: Option<Inviter>,
 }
 
 /// An enrolled user, who may create projects.
@@ -129,10 +138,8 @@ impl Project {
 
     /// Refuses a project that the catalog would not take, whatever its state.
     pub fn check(&self) -> Result<(), Invalid> {
-        let plain = |c: char| c.is_ascii_lowercase() || c.is_ascii_digit();
         let (name, ring) = (&self.name, self.id.born_in());
-        if name.len() > 63 || !name.starts_with(plain) || !name.chars().all(|c| plain(c) || "._-".contains(c))
-        {
+        if !is_plain_name(name) {
             return Err(Invalid::Malformed(
                 "a project's name has 1 to 63 of a-z, 0-9, '.', '_' and '-', and starts with a letter or digit",
             ));
@@ -143,6 +150,12 @@ impl Project {
         }
         Ok(())
     }
+}
+
+/// Whether a name is safe in an address, in a file name and on a terminal.
+pub(crate) fn is_plain_name(name: &str) -> bool {
+    let plain = |c: char| c.is_ascii_lowercase() || c.is_ascii_digit();
+    name.len() <= 63 && name.starts_with(plain) && name.chars().all(|c| plain(c) || "._-".contains(c))
 }
 
 impl Record {
@@ -158,6 +171,8 @@ impl Record {
             Self::Ring(plan) => ring_key(plan.ring),
             Self::User(user) => user_key(&user.key),
             Self::Project(project) => project_key(&project.name),
+            Self::Group(group) => group_key(&group.key()),
+            Self::Membership(membership) => membership_key(&membership.group, &membership.user),
         }
     }
 
@@ -192,6 +207,14 @@ pub fn invitation_key(ticket: &PublicKey) -> Key {
 
 pub fn user_key(user: &PublicKey) -> Key {
     key(format!("{USERS}{user}"))
+}
+
+pub fn group_key(group: &PublicKey) -> Key {
+    key(format!("{GROUPS}{group}"))
+}
+
+pub fn membership_key(group: &PublicKey, user: &PublicKey) -> Key {
+    key(format!("{MEMBERSHIPS}{group}/{user}"))
 }
 
 pub fn project_key(name: &str) -> Key {

@@ -105,7 +105,12 @@ impl Directory {
             Record::Rotation { generation, order } => {
                 self.rotations.extend(borsh::from_slice(&order).ok().map(|order| (generation, order)));
             }
-            Record::User(_) | Record::Project(_) | Record::Invitation(_) | Record::Removal(_) => return,
+            Record::User(_)
+            | Record::Project(_)
+            | Record::Invitation(_)
+            | Record::Removal(_)
+            | Record::Group(_)
+            | Record::Membership(_) => return,
         }
         self.amendments.insert(record.key(), record);
         self.placements = self.sites.keys().map(|site| (*site, OnceLock::new())).collect();

@@ -33,9 +33,21 @@ pub enum Setting {
     Versioning(Versioning),
 }
 
+/// The administrators' quota for a project. It applies beside the owners' own quota, and no owner can change it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Cap {
+    /// For [`Ledger::bytes`] of all the project's rings together.
+    pub bytes: Option<u64>,
+    /// How much of the cap belongs to the project's other rings.
+    pub reserved: u64,
+    /// When the order that set this cap expires. The ring obeys only orders that expire later, which stops a replay.
+    pub order_expires: Time,
+}
+
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Ledger {
     pub settings: Settings,
+    pub cap: Cap,
     /// How often the project's settings or rights have changed in this ring.
     pub revision: u64,
     /// The catalog's latest attempt to remove the project, as far as this ring has been shown.
@@ -90,12 +102,26 @@ impl Ledger {
 
     /// The most that [`Self::bytes`] may grow to in this ring.
     pub fn allowance(&self) -> Option<u64> {
-        Some(self.settings.quota?.saturating_sub(self.settings.reserved))
+        let share = |limit: Option<u64>, reserved| Some(limit?.saturating_sub(reserved));
+        let shares =
+            [share(self.settings.quota, self.settings.reserved), share(self.cap.bytes, self.cap.reserved)];
+        shares.into_iter().flatten().min()
     }
 
-    /// Gives up some of this ring's part of the quota.
+    /// Gives up some of this ring's part of the quota, and of the cap.
     pub fn cede(&mut self, bytes: u64) {
         self.settings.reserved = self.settings.reserved.saturating_add(bytes);
+        self.cap.reserved = self.cap.reserved.saturating_add(bytes);
+    }
+
+    /// Gives up half of the room that is left under the quota, and half of the room under the cap.
+    pub fn cede_half_of_the_room(&mut self) {
+        let held = self.bytes();
+        let limits =
+            [(self.settings.quota, &mut self.settings.reserved), (self.cap.bytes, &mut self.cap.reserved)];
+        for (limit, reserved) in limits {
+            *reserved += limit.unwrap_or(0).saturating_sub(*reserved).saturating_sub(held).div_ceil(2);
+        }
     }
 
     /// An old version that is restored counts as the latest, and not as old too.

@@ -8,6 +8,7 @@
 pub mod call;
 pub mod catalog;
 pub mod content;
+pub mod group;
 pub mod limits;
 pub mod map;
 pub mod removal;
@@ -61,11 +62,11 @@ pub use ids::{
 };
 pub use keys::{PublicKey, SecretKey, Signature};
 pub use layout::Layout;
-pub use ledger::{Ledger, Setting, Settings};
+pub use ledger::{Cap, Ledger, Setting, Settings};
 pub use lineage::{Cut, Lineage, Succession};
 pub use mandate::{Charter, Mandate};
 pub use moves::Move;
-pub use order::{Administrators, Command, Order, Seating, SetOwner, Sitter, Split, Takeover};
+pub use order::{Administrators, Command, Order, Seating, SetCap, SetOwner, Sitter, Split, Takeover};
 pub use pass::Pass;
 pub use placement::Placement;
 pub use possession::OfferedKey;

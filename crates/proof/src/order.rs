@@ -32,6 +32,7 @@ pub enum Command {
     },
     Split(Split),
     SetOwner(SetOwner),
+    SetCap(SetCap),
 }
 
 /// A user is to become an owner of a project, whose owners may all be gone. Nobody else's right changes.
@@ -40,6 +41,19 @@ pub struct SetOwner {
     /// The whole record, so that an administrator with no network can check which project the id stands for.
     pub project: Project,
     pub owner: PublicKey,
+    pub expires: Time,
+}
+
+/// The administrators limit how much a project may hold. See [`crate::Cap`].
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct SetCap {
+    /// The whole record, as in [`SetOwner`].
+    pub project: Project,
+    /// `None` lifts the cap.
+    pub bytes: Option<u64>,
+    /// The range of each of the project's rings, with that ring's share of `bytes`.
+    pub shares: Vec<(KeyRange, u64)>,
+    /// Of two orders, the one that expires later prevails.
     pub expires: Time,
 }
 

@@ -8,10 +8,10 @@ use std::io;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::upload::{PartsPage, UploadId, UploadsPage};
+use crate::{Administrators, Ledger, Takeover, Verified, Version, VersionNumber, state};
 use crate::{
     Blob, Certificate, Invalid, Key, KeyRange, Outcome, ProjectId, PublicKey, RequestKey, Right, Succession,
 };
-use crate::{Ledger, Takeover, Verified, Version, VersionNumber, state};
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Query {
@@ -34,7 +34,7 @@ pub enum Query {
         limit: u32,
     },
     Outcome(RequestKey),
-    /// A user's right in a project, which also proves a denial.
+    /// A user's right in a project, whether it is the user's own or a group's. It also proves a denial.
     Right(ProjectId, PublicKey),
     /// Of the key's project. The path only picks the ring.
     Ledger(Key),
@@ -52,7 +52,7 @@ pub enum Query {
         prefix: Key,
         from: (String, UploadId),
     },
-    /// A page of the users who have a right in the key's project, from this user on. The path only picks the ring.
+    /// A page of the users and groups that have a right in the key's project, from this one on. The path only picks the ring.
     Members {
         key: Key,
         from: PublicKey,
@@ -150,6 +150,16 @@ impl Query {
             Self::Parts { key, .. } | Self::Uploads { prefix: key, .. } => Some(key.project),
             Self::Right(project, _) | Self::Keyring { project, .. } => Some(*project),
             Self::Outcome(_) => None,
+        }
+    }
+
+    /// The project that `user` must be a reader of. Anyone may ask for their own right, and for the outcome of a
+    /// request whose id they know. An administrator may ask how much a project holds.
+    pub fn guarded_project(&self, user: &PublicKey, administrators: &Administrators) -> Option<ProjectId> {
+        match self {
+            Self::Right(_, whose) if whose == user => None,
+            Self::Ledger(_) if administrators.keys.contains(user) => None,
+            _ => self.project(),
         }
     }
 

@@ -9,8 +9,9 @@ use std::str::FromStr;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::call::{Action, Call, Effect};
-use crate::catalog::Fact;
+use crate::catalog::{Fact, Invitation};
 use crate::content::Content;
+use crate::group::Membership;
 use crate::limits::{INLINE_BYTES, KEYRING_ENTRY_BYTES, METADATA_BYTES, PATH_BYTES};
 use crate::removal::{FreezeProof, History};
 use crate::{
@@ -47,7 +48,8 @@ pub enum Op {
     Share {
         grants: Vec<(PublicKey, Option<Right>)>,
     },
-    /// Brings one of the catalog's records into the ring: a new project, a revoked user, or a decision on a removal.
+    /// Brings one of the catalog's records into the ring: a new project, a revoked user, a user's membership
+    /// of a group, or a decision on a removal.
     Import(Box<Fact>),
     /// Carries the administrators' order.
     Order(Box<Order>),
@@ -110,6 +112,12 @@ pub enum Op {
         entry: Blob,
         grants: Vec<(PublicKey, Option<Right>)>,
     },
+    /// A group's manager invites a new user into the group.
+    Invite(Box<Invitation>),
+    /// A group's manager adds a user to the group, or removes a member.
+    SetMember(Membership),
+    /// Carries the administrators' order that sets the project's cap. Anyone may.
+    SetCap(Box<Mandate>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -1,12 +1,15 @@
 //! The catalog's own rules. The administrators publish any record. An enrolled user creates the records
 //! of their own projects, which only a [removal](crate::removal) deletes. An invitation's holder enrols one key,
-//! and anyone may show that a ring has a new epoch. Nothing else writes here.
+//! and anyone may show that a ring has a new epoch. Only the managers of [groups](crate::groups) also write here.
 
 use std::collections::BTreeSet;
 
 use keel_proof::catalog::{Announcement, Invitation, Record, User};
-use keel_proof::catalog::{administrators_key, announcement_key, invitation_key, ring_key, user_key};
+use keel_proof::catalog::{
+    administrators_key, announcement_key, group_key, invitation_key, ring_key, user_key,
+};
 use keel_proof::content::Content;
+use keel_proof::group::Membership;
 use keel_proof::limits::METADATA_BYTES;
 use keel_proof::map::MissingNode;
 use keel_proof::state::{Changes, State};
@@ -51,8 +54,7 @@ fn put(
 
 impl Execution {
     pub(crate) fn authorize_in_catalog(&self, Request { author, key, op, .. }: &Request) -> Step {
-        let enrolled = matches!(self.record(&user_key(author))?, Some(Record::User(user)) if !user.revoked);
-        require(enrolled, Refusal::Denied)?;
+        require(self.is_enrolled(author)?, Refusal::Denied)?;
         let own = |record: &Record| matches!(record, Record::Project(project) if project.owner == *author);
         let Op::Save { condition, content, metadata } = op else { return Err(Refusal::Denied.into()) };
         let record = Record::from_metadata(metadata).filter(own).ok_or(Refusal::Denied)?;
@@ -123,6 +125,11 @@ impl Execution {
         require(self.time <= invitation.expires, Refusal::Outdated)?;
         // Or an invitation could rename a user, or undo a revocation.
         require(self.record(&user_key(&key))?.is_none(), Refusal::Denied)?;
+        if let Some(inviter) = invitation.inviter {
+            self.managed_group(inviter)?;
+            let membership = Membership { group: inviter.group, user: key, is_member: true };
+            self.publish(id, request, &Record::Membership(membership))?;
+        }
         self.publish(
             id,
             request,
@@ -176,6 +183,8 @@ impl Execution {
                     && self.record(&record.key())? != Some(Record::Departure(server.id))
             }
             Record::Invitation(invitation) => !invitation.ticket.is_weak(),
+            Record::Group(group) => group.check().is_ok(),
+            Record::Membership(membership) => self.record(&group_key(&membership.group))?.is_some(),
             // The catalog writes these itself.
             Record::Announcement(_) | Record::Rotation { .. } | Record::Removal(_) => false,
             // A ring's founders are the root of its lineage, so they are never replaced.

@@ -1,12 +1,14 @@
 //! How the catalog's records reach another ring: as entries that carry their own proof.
 //!
 //! A ring follows the catalog's epochs in its own state, from the founding document on. What this server
-//! has heard of the catalog is never read, since that differs between servers. An import's effect is for
-//! good, so an old fact undoes nothing.
+//! has heard of the catalog is never read, since that differs between servers. An old fact undoes
+//! nothing: an import's effect is for good, except that a later version of a membership replaces an earlier one.
 
 use keel_proof::catalog::{Fact, Record};
 use keel_proof::state::Note;
-use keel_proof::{Committee, Epoch, Found, Key, ProjectId, Query, Refusal, Request, RingId, Succession};
+use keel_proof::{
+    Committee, Epoch, Found, Key, ProjectId, Query, Refusal, Request, RingId, Succession, Version,
+};
 
 use crate::execution::{Execution, Step, require};
 
@@ -16,7 +18,8 @@ impl Execution {
         let catalog = self.catalog_after(&fact.answer.successions, epoch)?;
         // The keys of an epoch that has ended may have been stolen since.
         require(epoch >= catalog.epoch, Refusal::Outdated)?;
-        match self.proven_record(&catalog, fact) {
+        let version = self.proven_version(&catalog, fact).ok_or(Refusal::Invalid)?;
+        match Record::from_metadata(&version.metadata) {
             Some(Record::Project(project)) if project.id == request.key.project => {
                 self.create_project(project.id, project.owner)?;
             }
@@ -24,6 +27,9 @@ impl Execution {
                 self.follow_removal(&removal)?;
             }
             Some(Record::User(user)) if user.revoked => self.state.revoke(&user.key)?,
+            Some(Record::Membership(membership)) => {
+                self.state.learn_membership(membership, version.number)?
+            }
             _ => return Err(Refusal::Invalid.into()),
         }
         Ok(self.state.set_note(Note::Catalog, &catalog)?)
@@ -53,12 +59,12 @@ impl Execution {
         plan.expect("a directory has a catalog").committee(self.rules.committee.cluster)
     }
 
-    fn proven_record(&self, catalog: &Committee, Fact { path, answer }: &Fact) -> Option<Record> {
+    fn proven_version(&self, catalog: &Committee, Fact { path, answer }: &Fact) -> Option<Version> {
         let certificate = self.rules.verifier.certificate(catalog, answer.certificate.clone()).ok()?;
         let query = Query::Latest(Key::new(ProjectId::CATALOG, path));
         let Found::Version(version) = certificate.lookup(&query, &answer.proof).ok()?.into_inner() else {
             return None;
         };
-        Record::from_metadata(&version?.metadata)
+        version
     }
 }

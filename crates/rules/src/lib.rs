@@ -9,11 +9,13 @@
 mod admit;
 mod appoint;
 mod calls;
+mod cap;
 mod catalog;
 mod draft;
 mod dry_run;
 mod execution;
 mod files;
+mod groups;
 mod import;
 mod join;
 mod moves;

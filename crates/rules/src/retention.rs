@@ -111,8 +111,8 @@ impl Execution {
     /// For a project that a split cuts in two. Each half gets half of the room that is left.
     pub(crate) fn halve_room(&mut self, project: ProjectId) -> Result<(), MissingNode> {
         let mut ledger = self.ledger(project)?;
-        if let Some(most) = ledger.allowance() {
-            ledger.cede(most.saturating_sub(ledger.bytes()).div_ceil(2));
+        if ledger.allowance().is_some() {
+            ledger.cede_half_of_the_room();
             self.ledgers.insert(project, ledger);
         }
         Ok(())

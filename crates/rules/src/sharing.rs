@@ -17,8 +17,8 @@ impl Execution {
 
     pub(crate) fn require_right(&self, request: &Request, needed: Right) -> Step {
         let project = request.key.project;
-        if self.state.grant(project, &request.author)? >= Some(needed) {
-            return require(!self.state.is_revoked(&request.author)?, Refusal::Denied);
+        if project != ProjectId::CATALOG && self.state.right(project, &request.author)? >= Some(needed) {
+            return Ok(());
         }
         let exists = project == ProjectId::CATALOG || self.owners(project)? > 0;
         Err(if exists { Refusal::Denied } else { Refusal::NoProject }.into())

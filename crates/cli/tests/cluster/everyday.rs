@@ -105,6 +105,34 @@ fn what_is_moved_or_deleted_can_be_restored_until_it_expires() {
 }
 
 #[test]
+fn a_folder_goes_back_to_a_moment_except_where_its_history_has_a_gap() {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    let save = |bytes: &str, names: &str| {
+        shell.script(&format!("for name in {names}; do printf {bytes} | keel cp - keel://demo/f/$name; done"))
+    };
+    save("first", "gap");
+    save("then", "changed deleted gap same same-again");
+    let moment = humantime::format_rfc3339_micros(SystemTime::now());
+    save("later", "changed changed gap new same-again");
+    save("then", "same-again");
+    shell.run("rm keel://demo/f/deleted");
+    shell.run("rm --erase-version 2 keel://demo/f/gap");
+    assert_eq!(shell.json("ls --deleted keel://demo", "path"), ["f/deleted"]);
+    assert_eq!(shell.json("ls --deleted keel://demo", "last_kept"), [1]);
+
+    let restore = format!("restore -r --at {moment} keel://demo/f");
+    let contents =
+        || shell.script("for name in $(keel ls -r keel://demo/f); do keel cat keel://demo/$name; echo; done");
+    shell.fails(&format!("{restore} --delete --dry-run"), 3, "f/gap: left alone");
+    assert_eq!(contents(), "later\nlater\nlater\nthen\nthen\n");
+    shell.fails(&restore, 3, "--delete deletes them");
+    assert_eq!(contents(), "then\nthen\nlater\nlater\nthen\nthen\n");
+    shell.fails(&format!("{restore} --delete"), 3, "f/gap: left alone");
+    assert_eq!(shell.json("ls -r keel://demo/f", "version"), [4, 3, 3, 1, 3]);
+}
+
+#[test]
 fn a_removed_projects_name_is_free_and_nobody_goes_on_using_the_old_one() {
     let cluster = Cluster::start();
     let (owner, guest) = (Shell::new(&cluster), Shell::stranger(&cluster));

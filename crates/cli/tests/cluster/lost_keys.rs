@@ -11,9 +11,9 @@ use crate::projects::Shell;
 
 const RUNBOOK: &str = include_str!("../../../../docs/runbook.md");
 
-#[test]
-fn the_runbooks_commands_for_users_and_their_keys_work_when_pasted() {
-    let (_, section) = RUNBOOK.split_once("\n## Users and their keys\n").unwrap();
+/// Runs the commands under this heading of the runbook on a new demo, and gives what they printed.
+pub fn rehearse(heading: &str) -> String {
+    let (_, section) = RUNBOOK.split_once(&format!("\n## {heading}\n")).unwrap();
     let section = section.split("\n## ").next().unwrap();
     let blocks = section.split("```sh\n").skip(1).map(|block| block.split_once("```").unwrap().0);
     // `set -e` overlooks a failure before `&&`.
@@ -23,7 +23,12 @@ fn the_runbooks_commands_for_users_and_their_keys_work_when_pasted() {
     let path = format!("{}:{}", Path::new(KEEL).parent().unwrap().display(), std::env::var("PATH").unwrap());
     let mut bash = Command::new("bash");
     bash.args(["-exo", "pipefail", "-c", &script]).current_dir(&folder);
-    let said = succeeds(bash.env("PATH", path).env(HOME_VARIABLE, cluster.profile().folder()));
+    succeeds(bash.env("PATH", path).env(HOME_VARIABLE, cluster.profile().folder()))
+}
+
+#[test]
+fn the_runbooks_commands_for_users_and_their_keys_work_when_pasted() {
+    let said = rehearse("Users and their keys");
     assert_eq!(said.lines().filter(|line| *line == "corals").count(), 3, "{said}");
     assert!(said.contains("the administrators made una (key ") && said.contains("removed reef"), "{said}");
 }

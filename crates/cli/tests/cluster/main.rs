@@ -7,6 +7,7 @@ mod demo;
 mod everyday;
 mod faults;
 mod folders;
+mod groups;
 mod harness;
 mod hostile_clients;
 mod large_files;

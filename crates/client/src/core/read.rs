@@ -142,6 +142,11 @@ impl Question for Read {
             Reply::Denied { answer, freshness } => {
                 let project =
                     self.query.project().ok_or(Invalid::Malformed("an outcome cannot be denied"))?;
+                // A server that has not heard of a new administrator is behind, and another server may answer.
+                let administrators = &turn.knowledge.directory().administrators;
+                if self.query.guarded_project(&self.session.user(), administrators).is_none() {
+                    return Err(Trouble::Declined(Declined::Behind(None)));
+                }
                 let right = Query::Right(project, self.session.user());
                 let denial = self.verify(turn, from, &right, answer, freshness)?;
                 if denial.value != Found::Right(None) {

@@ -41,7 +41,7 @@ impl Records {
         Self(versions.into_iter().filter_map(entry).collect())
     }
 
-    fn all(&self) -> impl Iterator<Item = &Record> {
+    pub(super) fn all(&self) -> impl Iterator<Item = &Record> {
         self.0.values().filter_map(|(_, record)| record.as_ref())
     }
 
@@ -170,11 +170,16 @@ impl Client {
 impl User {
     /// This user's enrolment, if the administrators have made one.
     pub async fn enrolment(&self, recency: Recency) -> Result<Option<catalog::User>, Error> {
-        let found = self.stat(&catalog::user_key(&self.key()), Pick::Latest, recency).await?;
-        Ok(match found.as_ref().and_then(|version| Record::from_metadata(&version.metadata)) {
+        Ok(match self.record(catalog::user_key(&self.key()), recency).await? {
             Some(Record::User(user)) => Some(user),
             _ => None,
         })
+    }
+
+    /// The catalog's record at this key.
+    pub async fn record(&self, key: Key, recency: Recency) -> Result<Option<Record>, Error> {
+        let found = self.stat(&key, Pick::Latest, recency).await?;
+        Ok(found.as_ref().and_then(|version| Record::from_metadata(&version.metadata)))
     }
 
     /// Claims the name in the catalog, and then founds the project in its ring. If it was cut short
@@ -256,7 +261,7 @@ impl User {
         Ok(())
     }
 
-    async fn records_under(&self, prefix: String, recency: Recency) -> Result<Records, Error> {
+    pub(super) async fn records_under(&self, prefix: String, recency: Recency) -> Result<Records, Error> {
         let prefix = Key::new(ProjectId::CATALOG, prefix);
         let (mut records, mut from) = (Records::default(), Some(String::new()));
         while let Some(start) = from {

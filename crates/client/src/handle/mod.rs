@@ -5,7 +5,10 @@ mod calls;
 mod catalog;
 mod confirmation;
 mod content;
+mod groups;
 mod moves;
+mod past;
+mod people;
 mod reads;
 mod removal;
 mod settings;
@@ -32,8 +35,12 @@ pub use calls::Applied;
 pub(crate) use catalog::Records;
 use confirmation::Confirmation;
 pub use content::{Draft, Staged};
+pub use groups::MissedRings;
 pub use moves::moves_that_fit;
+pub use past::{Change, ChangesPage, DeletedFile, DeletedPage, Earlier};
+pub use people::{Access, Identity, IdentityKind};
 pub use reads::{File, Page, Paging, Pick, WHOLE};
+pub use settings::divide_quota;
 
 /// Well within the time after which an idle link closes.
 const REWARM: Duration = Duration::from_secs(15);

@@ -6,7 +6,6 @@
 
 use std::collections::BTreeMap;
 
-use futures_util::future::try_join_all;
 use keel_proof::{Found, Key, Op, Outcome, ProjectId, PublicKey, Query, Refusal, Right, Setting, Settings};
 
 use super::User;
@@ -53,19 +52,32 @@ impl User {
     ) -> Result<Vec<BTreeMap<PublicKey, Right>>, Error> {
         let (mut next_ring, mut rings) = (Some(Key::new(project, "")), Vec::new());
         while let Some(key) = next_ring.take() {
-            let (mut next_user, mut here) = (Some(PublicKey([0; 32])), BTreeMap::new());
-            while let Some(from) = next_user {
-                let (reading, evidence) =
-                    self.ask(&key, Query::Members { key: key.clone(), from }, None, recency).await?;
-                let Found::Members { members, next } = reading.found else {
-                    unreachable!("members were looked up")
-                };
-                here.extend(members);
-                (next_user, next_ring) = (next, evidence.next_part(project));
-            }
+            let (here, evidence) = self.members_at(&key, recency).await?.split();
+            next_ring = evidence.next_part(project);
             rings.push(here);
         }
         Ok(rings)
+    }
+
+    /// The grants in the ring that holds `key`. The evidence is that of the last page.
+    async fn members_at(
+        &self,
+        key: &Key,
+        recency: Recency,
+    ) -> Result<Certified<BTreeMap<PublicKey, Right>>, Error> {
+        let (mut from, mut grants) = (PublicKey([0; 32]), BTreeMap::new());
+        loop {
+            let (reading, evidence) =
+                self.ask(key, Query::Members { key: key.clone(), from }, None, recency).await?;
+            let Found::Members { members, next } = reading.found else {
+                unreachable!("members were looked up")
+            };
+            grants.extend(members);
+            match next {
+                Some(next) => from = next,
+                None => return Ok(evidence.with(grants)),
+            }
+        }
     }
 
     async fn decide(&self, project: ProjectId, op: Op) -> Result<Certified<Outcome>, Error> {
@@ -79,7 +91,7 @@ impl User {
             let parts = self.ledgers(project, Recency::Fresh).await?;
             let (decided, held) = (parts[0].settings, Vec::from_iter(parts.iter().map(|part| part.bytes())));
             let quota = decided.quota.unwrap_or(0);
-            for (part, allowance) in parts.iter().zip(divide(quota, &held)) {
+            for (part, allowance) in parts.iter().zip(divide_quota(quota, &held)) {
                 let key = part.certificate.head.range.start.clone().max(Key::new(project, ""));
                 let settings = Settings { reserved: quota - allowance, ..decided };
                 let op = Op::CopySettings { revision: part.revision, settings };
@@ -95,17 +107,18 @@ impl User {
         Err(Error::Refused(Refusal::Outdated))
     }
 
-    /// Gives the ring that holds `key` the rights that these users now have in the first ring.
+    /// Gives the ring that holds `key` the grants that these users now have in the first ring. A right that a user
+    /// has through a group is not copied, since it would outlast the membership.
     async fn copy_rights(&self, key: &Key, asked: &[Grant]) -> Result<Certified<Outcome>, Error> {
         // An owner who has just left the project may no longer read the first ring.
         let has_left = asked.contains(&(self.key(), None));
-        let current = async |&(user, right): &Grant| match self.right_of(key.project, user).await {
-            Err(Error::Denied) if has_left => Ok((user, right)),
-            found => Ok::<_, Error>((user, found?)),
-        };
         for _ in 0..COPY_ATTEMPTS {
             let revision = self.ledger_at(key, Recency::Fresh).await?.revision;
-            let grants = try_join_all(asked.iter().map(current)).await?;
+            let grants = match self.members_at(&Key::new(key.project, ""), Recency::Fresh).await {
+                Ok(first) => asked.iter().map(|(user, _)| (*user, first.get(user).copied())).collect(),
+                Err(Error::Denied) if has_left => asked.to_vec(),
+                Err(error) => return Err(error),
+            };
             let copied =
                 self.submit(&self.prepare(key.clone(), Op::CopyRights { revision, grants })?).await?;
             if copied.value != OVERTAKEN {
@@ -114,18 +127,11 @@ impl User {
         }
         Err(Error::Refused(Refusal::Outdated))
     }
-
-    async fn right_of(&self, project: ProjectId, user: PublicKey) -> Result<Option<Right>, Error> {
-        let query = Query::Right(project, user);
-        let (reading, _) = self.ask(&Key::new(project, ""), query, None, Recency::Fresh).await?;
-        let Found::Right(right) = reading.found else { unreachable!("a right was looked up") };
-        Ok(right)
-    }
 }
 
 /// Each ring's part of a quota: what it holds, and an equal share of the rest.
 /// Parts that hold too much together are all cut down alike.
-fn divide(quota: u64, held: &[u64]) -> impl Iterator<Item = u64> {
+pub fn divide_quota(quota: u64, held: &[u64]) -> impl Iterator<Item = u64> {
     let total: u128 = held.iter().copied().map(u128::from).sum();
     held.iter().map(move |bytes| match u128::from(quota).checked_sub(total) {
         Some(room) => bytes + room as u64 / held.len() as u64,
@@ -137,7 +143,7 @@ fn divide(quota: u64, held: &[u64]) -> impl Iterator<Item = u64> {
 mod tests {
     #[test]
     fn the_parts_of_a_quota_add_up_to_it_at_most() {
-        let divide = |quota, held| Vec::from_iter(super::divide(quota, held));
+        let divide = |quota, held| Vec::from_iter(super::divide_quota(quota, held));
         assert_eq!(divide(100, &[120]), [100]);
         assert_eq!(divide(100, &[0, 9, 50]), [13, 22, 63]);
         assert_eq!(divide(100, &[0, u64::MAX, u64::MAX]), [0, 50, 50]);

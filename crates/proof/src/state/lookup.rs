@@ -1,10 +1,10 @@
 //! The answer to each query. The server that proves and the client that verifies both run this code.
 
-use super::schema::{self, OUTCOMES, Part, REVOKED, section};
-use super::{keyring, uploads};
+use super::schema::{self, OUTCOMES, Part, section};
+use super::{keyring, rights, uploads};
 use crate::limits::{PAGE_ITEMS, PAGE_PROOF_BYTES};
 use crate::map::{Fetch, MissingNode, Reader};
-use crate::{Found, Key, KeyRange, Listed, Outcome, ProjectId, PublicKey, Query, RequestKey, Right};
+use crate::{Found, Key, KeyRange, Listed, Outcome, ProjectId, PublicKey, Query, RequestKey};
 use crate::{Version, VersionNumber};
 
 type Lookup<T> = Result<T, MissingNode>;
@@ -20,7 +20,7 @@ pub(super) fn answer(map: &mut Reader<impl Fetch>, range: &KeyRange, query: &Que
             Listing { prefix, delimiter, deleted: *deleted, end }.page(map, from, *limit)
         }
         Query::Outcome(request) => outcome(map, request).map(Found::Outcome),
-        Query::Right(project, user) => right(map, *project, user).map(Found::Right),
+        Query::Right(project, user) => rights::right(map, *project, user).map(Found::Right),
         Query::Members { key, from } => members(map, key.project, from),
         Query::Keyring { project, from } => keyring::page(map, *project, *from),
         Query::Takeovers(key) => Ok(Found::Takeovers(
@@ -42,20 +42,6 @@ pub(super) fn latest(map: &mut Reader<impl Fetch>, key: &Key) -> Lookup<Option<V
 
 pub(super) fn outcome(map: &mut Reader<impl Fetch>, request: &RequestKey) -> Lookup<Option<Outcome>> {
     map.get(OUTCOMES, &schema::outcome_key(request))
-}
-
-pub(super) fn right(
-    map: &mut Reader<impl Fetch>,
-    project: ProjectId,
-    user: &PublicKey,
-) -> Lookup<Option<Right>> {
-    if project == ProjectId::CATALOG {
-        return Ok(Some(Right::Read));
-    }
-    if map.get::<()>(REVOKED, &user.0)?.is_some() {
-        return Ok(None);
-    }
-    map.get(&section(project, Part::Rights), &user.0)
 }
 
 fn members(map: &mut Reader<impl Fetch>, project: ProjectId, from: &PublicKey) -> Lookup<Found> {

@@ -6,6 +6,7 @@ mod contents;
 mod halves;
 mod keyring;
 mod lookup;
+mod rights;
 mod schema;
 mod spot_checks;
 mod upkeep;
@@ -95,7 +96,7 @@ impl State {
 
     /// `None` for a stranger, a revoked user, or no such project. Anyone may read the catalog.
     pub fn right(&self, project: ProjectId, user: &PublicKey) -> Result<Option<Right>, MissingNode> {
-        lookup::right(&mut self.0.reader(), project, user)
+        rights::right(&mut self.0.reader(), project, user)
     }
 }
 

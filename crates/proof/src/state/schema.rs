@@ -5,6 +5,7 @@
 //! | ring | a [`Note`] | whatever the rules keep there |
 //! | outcomes | expiry, request id | `Outcome` |
 //! | revoked | user | nothing |
+//! | memberships | user | `Groups` |
 //! | a project's rights | user | `Right` |
 //! | a project's files | path | the latest `Version` |
 //! | a project's history | path, falling number | an earlier `Version` |
@@ -27,6 +28,7 @@ pub(super) const REVOKED: &[u8] = &[2];
 const PROJECT: u8 = 3;
 pub(super) const SWEEPS: &[u8] = &[4];
 pub(super) const CALLS: &[u8] = &[5];
+pub(super) const MEMBERSHIPS: &[u8] = &[6];
 
 /// A key in a project's ledger section.
 pub(super) const TAKEOVERS: &[u8] = b"takeovers";

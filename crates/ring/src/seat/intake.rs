@@ -207,7 +207,12 @@ impl Seat {
 /// A ring imports a user's record only to revoke the user, and may have to follow the catalog's epochs first.
 fn needs_administrators(op: &Op) -> bool {
     match op {
-        Op::Order(_) | Op::Appoint(_) | Op::SetOwner(_) | Op::FollowCatalog(_) | Op::Enrol(_) => true,
+        Op::Order(_)
+        | Op::Appoint(_)
+        | Op::SetOwner(_)
+        | Op::SetCap(_)
+        | Op::FollowCatalog(_)
+        | Op::Enrol(_) => true,
         Op::Import(fact) => fact.path.starts_with(USERS),
         _ => false,
     }

@@ -2,8 +2,10 @@
 
 mod batches;
 mod calls;
+mod caps;
 mod catalog;
 mod files;
+mod groups;
 mod imports;
 mod keyrings;
 mod moves;

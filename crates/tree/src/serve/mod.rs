@@ -191,7 +191,9 @@ impl Reads {
             turn.decline(link, tag, Declined::NotHere(snapshot.lineage.since(epoch).to_vec()));
             return Ok(());
         }
-        let project = guarded_project(query, &read.pass.user);
+        let directory = &turn.place.context.directory;
+        let is_administrator = directory.administrators.keys.contains(&read.pass.user);
+        let project = query.guarded_project(&read.pass.user, &directory.administrators);
         if let Some(project) = project
             && let Some(answer) = denial(snapshot, epoch, project, &read.pass.user)?
         {
@@ -199,7 +201,6 @@ impl Reads {
             return Ok(());
         }
         let (found, answer) = self.prove_to(turn, link, snapshot, read)?;
-        let is_administrator = turn.place.context.directory.administrators.keys.contains(&read.pass.user);
         if is_administrator {
             turn.recognise(link, KnownUser::alone(read.pass.user));
         } else if let Some(project) = query.project()
@@ -284,12 +285,6 @@ fn is_known(snapshot: &Snapshot, read: &Read, found: &Found) -> Result<bool, Mis
 fn check_size(query: &Query) -> Result<(), Invalid> {
     let fits = borsh::object_length(query).is_ok_and(|bytes| bytes <= QUERY_BYTES);
     fits.then_some(()).ok_or(Invalid::Malformed("a query is too long"))
-}
-
-/// The project that `user` must be a reader of. Anyone may ask for their own right, and for the outcome
-/// of a request whose id they know.
-fn guarded_project(query: &Query, user: &PublicKey) -> Option<ProjectId> {
-    query.project().filter(|_| !matches!(query, Query::Right(_, whose) if whose == user))
 }
 
 /// The proof that `user` may not read the project, if that is so.

@@ -2,6 +2,7 @@
 
 use keel_proof::call::{Action, Call, Effect};
 use keel_proof::catalog::{Announcement, Invitation, Project, Record, User};
+use keel_proof::group::{Group, Inviter, Membership};
 use keel_proof::removal::*;
 use keel_proof::upload::{Upload, UploadId};
 use keel_proof::*;
@@ -10,6 +11,7 @@ use crate::Pins;
 use crate::samples::*;
 
 const UPLOAD: UploadId = UploadId { begun: TIME, request: 1 };
+const MEMBERSHIP: Membership = Membership { group: PublicKey([7; 32]), user: USER, is_member: true };
 
 pub fn pin(pins: &mut Pins) {
     requests(pins);
@@ -52,6 +54,9 @@ fn requests(pins: &mut Pins) {
             replaces: NUMBER,
         }]),
         Op::AppendToKeyring { position: 1, entry: blob(), grants: vec![(USER, Some(Right::Own))] },
+        Op::Invite(Box::new(invitation())),
+        Op::SetMember(MEMBERSHIP),
+        Op::SetCap(mandate()),
     ]);
     pins.variants([History::MustBeEmpty, History::Erase]);
     pins.variants([Progress::FrozenBelow("path".into()), Progress::Committed]);
@@ -82,6 +87,11 @@ fn requests(pins: &mut Pins) {
         Query::Members { key: key(), from: USER },
         Query::Keyring { project: PROJECT, from: 1 },
     ]);
+}
+
+fn invitation() -> Invitation {
+    let inviter = Some(Inviter { group: MEMBERSHIP.group, manager: USER });
+    Invitation { ticket: USER, name: "name".into(), expires: TIME, inviter }
 }
 
 fn freeze_proof() -> Box<FreezeProof> {
@@ -137,6 +147,7 @@ fn state(pins: &mut Pins) {
     });
     pins.structure(Ledger {
         settings: SETTINGS,
+        cap: Cap { bytes: Some(11), reserved: 12, order_expires: TIME },
         revision: 8,
         removal_attempt: 9,
         frozen: true,
@@ -177,8 +188,10 @@ fn administration(pins: &mut Pins) {
         Record::Departure(SERVER),
         Record::Announcement(Announcement { committee: committee(), cuts }),
         Record::Rotation { generation: 1, order: blob() },
-        Record::Invitation(Invitation { ticket: USER, name: name(), expires: TIME }),
+        Record::Invitation(invitation()),
         Record::Removal(Removal::begin(PROJECT, 1)),
+        Record::Group(Group { name: name(), managers: [USER].into(), invitations: 3 }),
+        Record::Membership(MEMBERSHIP),
     ]);
     let to = vec![Sitter { server: SERVER, site: SITE, identity: USER }];
     pins.variants([
@@ -187,7 +200,8 @@ fn administration(pins: &mut Pins) {
         Command::Fence { ring: RING, epoch: EPOCH },
         Command::Recover { last: Box::new(head()), next: Box::new(committee()) },
         Command::Split(Split { ring: RING, range: range(), at: Some(key()), expires: TIME }),
-        Command::SetOwner(SetOwner { project, owner: USER, expires: TIME }),
+        Command::SetOwner(SetOwner { project: project.clone(), owner: USER, expires: TIME }),
+        Command::SetCap(SetCap { project, bytes: Some(2), shares: vec![(range(), 1)], expires: TIME }),
     ]);
     pins.variants([Role::Primary, Role::Secondary]);
     pins.structure(Roster { founding: founding(), amendments: vec![Record::Departure(SERVER)] });

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 
 use anyhow::{Result, bail};
 use keel_admin::{Operator, Remote};
-use keel_proof::{Directory, ServerId};
+use keel_proof::{Directory, PublicKey, ServerId};
 
 use super::keyring::Keyring;
 use crate::commands::user::Options;
@@ -50,6 +50,14 @@ impl Console {
 
     pub fn directory(&self) -> &Directory {
         self.operator.directory()
+    }
+
+    /// The key of an enrolled user's name, or a key in hex.
+    pub async fn person(&self, name: &str) -> Result<PublicKey> {
+        if name.starts_with('@') {
+            return usage(format!("{name} is a group; name a person"));
+        }
+        Ok(self.desk.user.key_named(name).await?)
     }
 
     /// A site's name stands for all its servers.

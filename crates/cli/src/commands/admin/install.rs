@@ -111,6 +111,7 @@ pub async fn add(console: &Console, args: &Files) -> Result<()> {
     }
     if !rings.is_empty() {
         users::spread_all_revocations(console).await?;
+        super::groups::spread_all_memberships(console).await?;
     }
     say!("The cluster lists all that the file does. `keel admin rebalance` gives new primaries their share.");
     Ok(())

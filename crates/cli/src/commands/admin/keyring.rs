@@ -100,6 +100,11 @@ impl Keyring {
         Ok(Self { keys: keys.collect::<Result<_>>()?, directory, folder: profile.folder().join(FOLDER) })
     }
 
+    /// One of the keys at hand that is an administrator's.
+    pub fn administrator(&self) -> Option<&SecretKey> {
+        self.keys.iter().find(|key| self.directory.administrators.keys.contains(&key.public()))
+    }
+
     fn gather(&self, orders: Vec<Order>) -> Result<Vec<Order>> {
         let digests: Vec<_> = orders.iter().map(Order::digest).collect();
         let file = self.folder.join(format!("{:.12}.keel", Hash::of("keel/orders/1", &digests)));

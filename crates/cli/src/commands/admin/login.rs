@@ -13,6 +13,7 @@ use super::files;
 use crate::commands::user::Options;
 use crate::commands::user::desk::site_named;
 use crate::commands::user::exit::usage;
+use crate::commands::user::group::require_all_rings;
 use crate::commands::user::show::printable;
 
 /// Make your key, pin the cluster, and enrol. Or use your own key again, from its backup.
@@ -91,7 +92,7 @@ pub async fn run(args: &Args, options: &Options) -> Result<()> {
     let user = profile.connect()?;
     let redeemed = invite.redeem(&user).await;
     let spent = matches!(redeemed, Err(Error::Refused(Refusal::Outdated)));
-    redeemed.context(if spent {
+    let missed = redeemed.context(if spent {
         "the invitation is used or has expired; ask for another"
     } else {
         "cannot enrol"
@@ -111,7 +112,7 @@ pub async fn run(args: &Args, options: &Options) -> Result<()> {
         "You are enrolled as {}. Try `keel project ls`, and keep your key safe with `keel back-up-key FILE`.",
         printable(&enrolled.name)
     );
-    Ok(())
+    require_all_rings(missed)
 }
 
 /// With no `key`, the profile keeps the one that it has, or gets a new one.

@@ -12,11 +12,13 @@ mod blueprint;
 mod console;
 mod doctor;
 mod evidence;
-mod files;
+pub mod files;
+mod groups;
 mod install;
 mod keyring;
 mod link;
 mod login;
+mod projects;
 mod recover;
 mod seats;
 mod split;
@@ -60,6 +62,10 @@ pub enum Job {
     Users,
     Revoke(users::Revoke),
     SetOwner(users::SetOwner),
+    Group(groups::Args),
+    /// List every project's size and quota, the largest first.
+    Projects,
+    SetQuota(projects::SetQuota),
     Rotate(users::Rotate),
     Sign(keyring::Sign),
     #[command(visible_alias = "drain")]
@@ -100,6 +106,9 @@ async fn administer(job: &Job, signing: &Signing, options: &Options) -> Result<(
         Job::Users => users::list(&console().await?).await,
         Job::Revoke(args) => users::revoke(&console().await?, args).await,
         Job::SetOwner(args) => users::set_owner(&console().await?, args).await,
+        Job::Group(args) => groups::run(&console().await?, args).await,
+        Job::Projects => projects::list(&console().await?).await,
+        Job::SetQuota(args) => projects::set_quota(&console().await?, args).await,
         Job::Rotate(args) => users::rotate(&console().await?, args).await,
         Job::Sign(args) => keyring::sign(args, signing),
         Job::Replace(args) => seats::replace(&console().await?, args).await,

@@ -13,7 +13,6 @@ use super::console::Console;
 use super::{blueprint, files, words};
 use crate::commands::user::address::project_name;
 use crate::commands::user::exit::usage;
-use crate::commands::user::share::key_of;
 use crate::commands::user::show::{Line, date, printable};
 
 /// Write a file with which one person can run `keel login`, once. Their site is yours, or --site.
@@ -63,6 +62,10 @@ pub struct Rotate {
 pub async fn invite(console: &Console, args: &Invite) -> Result<()> {
     let (name, expires) = (&args.name, keel_net::now() + args.valid);
     let taken = everyone(console).await?.iter().any(|user| user.name == *name && !user.revoked);
+    // Elsewhere, such a name would be taken for a group or a key.
+    if name.starts_with('@') || name.parse::<PublicKey>().is_ok() || printable(name) != *name {
+        return usage("a user's name may not start with @, look like a key, or hold invisible characters");
+    }
     ensure!(!taken, "{name} is enrolled already; revoke that key first, or choose another name");
     let file = args.out.clone().unwrap_or_else(|| format!("{name}.invite").into());
     files::write(&file, &console.operator.invite(&console.keyring, name, expires).await?.to_text())?;
@@ -103,7 +106,7 @@ pub async fn revoke(console: &Console, args: &Revoke) -> Result<()> {
 pub async fn set_owner(console: &Console, args: &SetOwner) -> Result<()> {
     let client = console.desk.user.client();
     client.look_up_project(&args.project, Recency::Fresh).await?;
-    let (project, owner) = (client.project(&args.project).await?, key_of(&console.desk, &args.user).await?);
+    let (project, owner) = (client.project(&args.project).await?, console.person(&args.user).await?);
     if everyone(console).await?.iter().any(|user| user.key == owner && user.revoked) {
         return usage(format!("the key {owner} is revoked; invite its user again, and name the new key"));
     }

@@ -1,10 +1,10 @@
 //! Orders and tables as a person reads them.
 
 pub use keel_admin::words::{ring, stage, used_percent};
-use keel_proof::catalog::Record;
-use keel_proof::{Command, Directory, Member, Role, Seating, SetOwner, Sitter, Split};
+use keel_proof::catalog::{Project, Record};
+use keel_proof::{Command, Directory, Member, Role, Seating, SetCap, SetOwner, Sitter, Split};
 
-use crate::commands::user::show::{date, printable};
+use crate::commands::user::show::{date, printable, size};
 
 /// All that an order would do, since an administrator signs on the strength of this.
 pub fn command(directory: &Directory, command: &Command) -> String {
@@ -22,9 +22,17 @@ pub fn command(directory: &Directory, command: &Command) -> String {
                 .map_or("its middle".into(), |at| format!("{:?} of project {}", at.path, at.project));
             format!("split {} at {place}", ring(directory, *id))
         }
-        Command::SetOwner(SetOwner { project, owner, expires }) => format!(
-            "make key {owner} an owner of {}, by {}",
-            project.check().map_or("an INVALID project".into(), |()| format!("the project {}", project.name)),
+        Command::SetOwner(SetOwner { project, owner, expires }) => {
+            format!("make key {owner} an owner of {}, by {}", project_named(project), date(*expires))
+        }
+        Command::SetCap(SetCap { project, bytes, shares, expires }) => format!(
+            "set the quota of {} to {}, of which its rings get {}, by {}",
+            project_named(project),
+            bytes.map_or("unlimited".into(), size),
+            Vec::from_iter(
+                shares.iter().map(|(_, share)| bytes.map_or("any amount".into(), |_| size(*share)))
+            )
+            .join(", "),
             date(*expires)
         ),
         Command::Fence { ring: id, epoch } => {
@@ -40,6 +48,11 @@ pub fn command(directory: &Directory, command: &Command) -> String {
             members(directory, &next.members),
         ),
     }
+}
+
+/// An order could pair one project's name with another's id.
+fn project_named(project: &Project) -> String {
+    project.check().map_or("an INVALID project".into(), |()| format!("the project {}", project.name))
 }
 
 pub fn record(directory: &Directory, record: &Record) -> String {
@@ -69,7 +82,29 @@ pub fn record(directory: &Directory, record: &Record) -> String {
         Record::User(user) => {
             format!("{} {}, key {}", if user.revoked { "revoke" } else { "enrol" }, user.name, user.key)
         }
-        Record::Invitation(it) => format!("let one user enrol as {} until {}", it.name, date(it.expires)),
+        Record::Invitation(it) => {
+            let group = it.inviter.map(|inviter| format!(", and join the group with key {}", inviter.group));
+            format!(
+                "let one user enrol as {} until {}{}",
+                it.name,
+                date(it.expires),
+                group.unwrap_or_default()
+            )
+        }
+        Record::Group(group) => format!(
+            "let the keys [{}] manage the group {}, and invite {} more users",
+            Vec::from_iter(group.managers.iter().map(ToString::to_string)).join(", "),
+            group.name,
+            group.invitations
+        ),
+        Record::Membership(it) => {
+            format!(
+                "put key {} {} the group with key {}",
+                it.user,
+                if it.is_member { "into" } else { "out of" },
+                it.group
+            )
+        }
         Record::Project(it) => format!("give the project name {} to key {}", it.name, it.owner),
         Record::Announcement(_) | Record::Rotation { .. } | Record::Removal(_) => {
             "write a record that the catalog refuses".into()

@@ -35,6 +35,14 @@ pub fn mismatch<T>(why: impl Into<String>) -> anyhow::Result<T> {
     Err(Mismatch(why.into()).into())
 }
 
+/// A client's error, in words that suit the command better.
+#[derive(Debug, thiserror::Error)]
+#[error("{why}")]
+pub struct Reworded {
+    pub why: String,
+    pub class: Class,
+}
+
 pub fn is_conflict(error: &anyhow::Error) -> bool {
     class(error) == Some(Class::Conflict)
 }
@@ -61,6 +69,7 @@ pub fn warn(error: &anyhow::Error, json: bool) {
 
 fn class(error: &anyhow::Error) -> Option<Class> {
     (error.downcast_ref().map(Error::class))
+        .or(error.downcast_ref::<Reworded>().map(|reworded| reworded.class))
         .or(error.is::<Usage>().then_some(Class::Usage))
         .or(error.is::<Mismatch>().then_some(Class::Unverified))
         .or(error.is::<Conflict>().then_some(Class::Conflict))

@@ -1,6 +1,7 @@
 //! `keel ls`
 
-use anyhow::Result;
+use anyhow::{Context, Result};
+use keel_client::{DeletedFile, DeletedPage, Identity};
 use keel_proof::Listed;
 use serde_json::json;
 
@@ -15,7 +16,8 @@ use super::show::{self, Line, printable};
 #[command(after_help = "Examples:
   keel ls keel://demo
   keel ls -l -r keel://demo/results/
-  keel ls keel://demo/results/run-2027")]
+  keel ls keel://demo/results/run-2027
+  keel ls --deleted keel://demo")]
 pub struct Args {
     address: Option<Address>,
     /// Show each file's size, time and version.
@@ -24,10 +26,16 @@ pub struct Args {
     /// List every file, link and empty folder below.
     #[arg(short, short_alias = 'R', long)]
     recursive: bool,
+    /// List the deleted files in the folder and below it instead, with who deleted each, and when.
+    #[arg(long, requires = "address")]
+    deleted: bool,
 }
 
 pub async fn run(desk: &Desk, args: &Args) -> Result<()> {
     let Some(address) = &args.address else { return project::list(desk).await };
+    if args.deleted {
+        return list_deleted(desk, &address.join("")).await;
+    }
     let mut count = list(desk, args, &address.join("")).await?;
     if count == 0 && !address.is_folder() {
         count = list(desk, args, address).await?;
@@ -64,6 +72,32 @@ async fn list(desk: &Desk, args: &Args, prefix: &Address) -> Result<usize> {
     let count = desk.list(prefix, (!args.recursive).then_some("/"), show).await?;
     desk.show(marker.map(folder_line))?;
     Ok(count)
+}
+
+async fn list_deleted(desk: &Desk, folder: &Address) -> Result<()> {
+    let (prefix, mut from) = (desk.key(folder).await?, Some(String::new()));
+    while let Some(start) = from {
+        let page = desk.user.deleted_files(&prefix, &start, desk.recency).await;
+        let DeletedPage { files, next } = page.with_context(|| folder.to_string())?;
+        let authors = desk.user.identities(files.iter().map(|file| file.delete.author)).await;
+        desk.show(files.iter().map(|file| deleted_line(folder, file, &authors[&file.delete.author])))?;
+        from = next;
+    }
+    Ok(())
+}
+
+fn deleted_line(
+    within: &Address,
+    DeletedFile { path, delete, last_kept }: &DeletedFile,
+    author: &Identity,
+) -> Line {
+    let kept = last_kept
+        .as_ref()
+        .map_or("nothing kept".into(), |kept| format!("v{}, {}", kept.number, show::size(kept.size())));
+    let mut json = show::version(&within.with_path(path), delete);
+    json["author_name"] = author.name().into();
+    json["last_kept"] = last_kept.as_ref().map(|kept| kept.number.0).into();
+    Line { text: format!("{}  {author:<28}  {kept:<16}  {}", show::date(delete.time), printable(path)), json }
 }
 
 fn line(within: &Address, item: &Listed, long: bool) -> Line {

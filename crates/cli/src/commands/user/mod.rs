@@ -9,6 +9,7 @@ pub mod desk;
 mod du;
 pub mod exit;
 mod folder;
+pub mod group;
 mod log;
 mod ls;
 mod mv;
@@ -18,8 +19,8 @@ mod progress;
 mod project;
 mod restore;
 mod rm;
-mod settings;
-pub mod share;
+pub mod settings;
+mod share;
 pub mod show;
 mod stat;
 mod sync;
@@ -57,6 +58,8 @@ pub enum Command {
     Project(project::Command),
     Share(share::Share),
     Unshare(share::Unshare),
+    #[command(subcommand)]
+    Group(group::Command),
     /// Show your key, your site and your cluster.
     Whoami,
 }
@@ -93,6 +96,7 @@ async fn at_a_desk(command: &Command, options: &Options) -> Result<()> {
         Command::Project(command) => project::run(&desk, command).await,
         Command::Share(args) => share::share(&desk, args).await,
         Command::Unshare(args) => share::unshare(&desk, args).await,
+        Command::Group(command) => group::run(&desk, command).await,
         Command::Whoami => whoami::run(&desk).await,
     };
     // "No such file" and "conflict" are answers too.

@@ -8,7 +8,6 @@ use serde_json::json;
 
 use super::address::Address;
 use super::desk::Desk;
-use super::log::History;
 use super::show::Line;
 
 /// Ask what became of an update whose outcome was unknown.
@@ -48,9 +47,10 @@ pub async fn run(desk: &Desk, Args { address, request }: &Args) -> Result<()> {
 /// The ring forgets outcomes after some minutes, but a version names its request for as long as it is kept.
 async fn made_by(desk: &Desk, address: &Address, request: &RequestKey) -> Result<Option<VersionNumber>> {
     let earliest = request.expires - REQUEST_LIFETIME - CLOCK_TOLERANCE;
-    let mut history = History::of(desk, address, Recency::NEVER_BACKWARD).await?;
+    let (key, mut before) = (desk.key(address).await?, None);
     loop {
-        let page = history.page(PAGE_ITEMS).await?;
+        let page = desk.user.history(&key, before, PAGE_ITEMS, Recency::NEVER_BACKWARD).await?.value;
+        before = page.last().map(|oldest| oldest.number);
         let found = page.iter().find(|version| version.request == request.id).map(|version| version.number);
         if found.is_some() || page.last().is_none_or(|oldest| oldest.time < earliest) {
             return Ok(found);

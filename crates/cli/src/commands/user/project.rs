@@ -35,7 +35,7 @@ pub enum Command {
         #[arg(value_parser = project_name)]
         name: String,
     },
-    /// List who has a right in a project.
+    /// List the people and groups that have a right in a project.
     Members {
         #[arg(value_parser = project_name)]
         name: String,
@@ -68,17 +68,18 @@ async fn create(desk: &Desk, name: &str, home: Option<&str>, faults: Option<u8>)
         result => result?,
     };
     let text = format!("keel://{name} is yours, at home in {}, with f = {faults}", directory.site_name(home));
-    desk.show([Line { text, ..line(desk, &project) }])
+    desk.show([Line { text, ..line(desk, &project, "you") }])
 }
 
 pub async fn list(desk: &Desk) -> Result<()> {
     let projects = desk.user.client().projects(desk.recency).await?;
-    desk.show(projects.iter().map(|project| line(desk, project)))
+    let founders = desk.user.identities(projects.iter().map(|project| project.owner)).await;
+    let founder = |key| if key == desk.user.key() { "you".into() } else { founders[&key].to_string() };
+    desk.show(projects.iter().map(|project| line(desk, project, &founder(project.owner))))
 }
 
-fn line(desk: &Desk, Project { name, home, faults, owner, .. }: &Project) -> Line {
+fn line(desk: &Desk, Project { name, home, faults, owner, .. }: &Project, founder: &str) -> Line {
     let home = desk.user.client().directory().site_name(*home);
-    let founder = if *owner == desk.user.key() { "you".into() } else { format!("{owner:.8}") };
     Line {
         text: format!("{name:<24} home {home:<12} f = {faults}  created by {founder}"),
         json: json!({ "name": name, "home": home, "faults": faults, "creator": owner.to_string() }),

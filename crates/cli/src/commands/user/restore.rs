@@ -1,96 +1,179 @@
 //! `keel restore`
 
+use std::time::UNIX_EPOCH;
+
 use anyhow::{Context, Result};
-use keel_client::{Page, Paging, Recency};
-use keel_proof::{Condition, Listed, Version, VersionNumber};
+use keel_client::{Change, ChangesPage, DeletedPage, Earlier, Pick};
+use keel_proof::{Condition, Time, Version, VersionNumber};
+use serde_json::json;
 
 use super::address::Address;
-use super::batch;
-use super::cp::{Source, save};
-use super::desk::{Desk, Stored, not_found};
+use super::batch::Batch;
+use super::desk::{Desk, not_found};
 use super::exit::usage;
-use super::log::History;
-use super::show::Line;
+use super::rm;
+use super::show::{self, Line};
 
-/// Bring back a deleted file, or an old version. It is saved as a new version, so nothing is lost.
+/// Bring back a deleted file, an old version, or a folder as it was. Each is saved as a new version.
 #[derive(clap::Args)]
 #[command(after_help = "Examples:
   keel restore keel://demo/notes.txt               undoes a delete
   keel restore --version 2 keel://demo/notes.txt
-  keel restore -r keel://demo/results/             every deleted file there that is still kept")]
+  keel restore -r keel://demo/results/             every deleted file there that is still kept
+  keel restore -r --at 2h keel://demo/results/     every file there as it was two hours ago
+  keel restore -r --at 2027-03-01T09:00:00Z --delete --dry-run keel://demo/results/")]
 pub struct Args {
     address: Address,
     /// The version to bring back [default: the last before the delete].
-    #[arg(long, value_name = "N", conflicts_with = "recursive")]
+    #[arg(long, value_name = "N", conflicts_with_all = ["recursive", "at"])]
     version: Option<u64>,
-    /// Bring back the deleted files in this folder, and below it.
+    /// Work on this folder, and all below it.
     #[arg(short, short_alias = 'R', long)]
     recursive: bool,
+    /// Bring back what was there at this time in UTC, as `keel log` shows times, or this long ago (90m, 2d).
+    #[arg(long, value_name = "TIME", value_parser = moment)]
+    at: Option<Time>,
+    /// Also delete the files that were not there at that time.
+    #[arg(long, requires_all = ["at", "recursive"])]
+    delete: bool,
+    /// Say what would be done, and change nothing.
+    #[arg(short = 'n', long)]
+    dry_run: bool,
 }
 
-pub async fn run(desk: &Desk, Args { address, version, recursive }: &Args) -> Result<()> {
-    let files =
-        if *recursive { deleted_in(desk, address).await? } else { vec![one(desk, address, *version).await?] };
-    let jobs = files.into_iter().map(|(file, latest)| (file.content.size, restore(desk, file, latest)));
-    batch::run(desk, "restored", jobs.collect()).await
+/// A change to one file, which applies only while `latest` is still the file's latest version.
+struct Step {
+    address: Address,
+    /// The version to bring back. `None` deletes the file.
+    old: Option<Version>,
+    latest: VersionNumber,
 }
 
-/// What to bring back, and the latest version's number.
-type Revival = (Stored, VersionNumber);
-
-async fn one(desk: &Desk, address: &Address, version: Option<u64>) -> Result<Revival> {
-    let latest = History::of(desk, address, desk.recency).await?.page(1).await?.into_iter().next();
-    let latest = latest.ok_or_else(|| not_found(address, "there is no such file"))?;
-    if version.is_some() {
-        return Ok((desk.find(address, version).await?.0, latest.number));
+pub async fn run(desk: &Desk, args: &Args) -> Result<()> {
+    let (mut batch, folder) = (Batch::new(desk), args.address.join(""));
+    let steps = match (args.recursive, args.at) {
+        (false, _) => vec![plan_file(desk, args).await?],
+        (true, None) => plan_deleted(desk, &folder).await?,
+        (true, Some(moment)) => plan_folder(desk, &folder, moment, args.delete, &mut batch).await?,
+    };
+    if args.dry_run {
+        desk.show(steps.iter().map(Step::describe))?;
+    } else {
+        batch
+            .run(
+                steps
+                    .iter()
+                    .map(|step| (step.old.as_ref().map_or(0, Version::size), step.apply(desk)))
+                    .collect(),
+            )
+            .await;
+        batch.summarize("restored")?;
     }
-    if latest.content.is_some() {
-        return usage(format!("{address} is not deleted; choose a --version from `keel log`"));
-    }
-    let kept = last_kept(desk, address).await?;
-    Ok((
-        kept.ok_or_else(|| not_found(address, "all its versions have expired or been erased"))?,
-        latest.number,
-    ))
+    batch.finish()
 }
 
-async fn deleted_in(desk: &Desk, folder: &Address) -> Result<Vec<Revival>> {
-    let prefix = desk.key(&folder.join("")).await?;
-    let (mut revivals, mut from) = (Vec::new(), Some(String::new()));
+async fn plan_file(desk: &Desk, Args { address, version, at, .. }: &Args) -> Result<Step> {
+    let key = desk.key(address).await?;
+    let latest =
+        desk.user.stat(&key, Pick::Latest, desk.recency).await.with_context(|| address.to_string())?.value;
+    let latest = latest.ok_or_else(|| not_found(address, "there is no such file; -r restores a folder"))?;
+    let old = match (version, at) {
+        (Some(_), _) => desk.find(address, *version).await?.1.value,
+        (None, Some(moment)) => match desk.user.file_at(&key, &latest, *moment).await? {
+            Earlier::Live(old) => Some(*old),
+            Earlier::Absent => return Err(not_found(address, "there was no such file at that time")),
+            Earlier::Unknown => return Err(no_longer_known(address)),
+        },
+        (None, None) if latest.content.is_some() => {
+            return usage(format!("{address} is not deleted; choose a --version from `keel log`"));
+        }
+        (None, None) => desk.user.last_kept(&key, &latest).await?,
+    };
+    let old = old.ok_or_else(|| not_found(address, "all its versions have expired or been erased"))?;
+    Ok(Step { address: address.clone(), old: Some(old), latest: latest.number })
+}
+
+async fn plan_deleted(desk: &Desk, folder: &Address) -> Result<Vec<Step>> {
+    let (prefix, mut steps, mut from) = (desk.key(folder).await?, Vec::new(), Some(String::new()));
     while let Some(start) = from {
-        let paging = Paging { deleted: true, ..Paging::starting_at(&start) };
-        let Page { items, next } = desk.user.list(&prefix, paging, desk.recency).await?.value;
-        let deleted = items.into_iter().filter_map(|item| match item {
-            Listed::File { path, version: Version { number, content: None, .. } } => Some((path, number)),
-            _ => None,
-        });
-        let find = |(path, latest)| async move {
-            anyhow::Ok(last_kept(desk, &folder.with_path(path)).await?.map(|file| (file, latest)))
-        };
-        revivals.extend(futures_util::future::try_join_all(deleted.map(find)).await?.into_iter().flatten());
+        let DeletedPage { files, next } = desk.user.deleted_files(&prefix, &start, desk.recency).await?;
+        for file in files.into_iter().filter(|file| file.last_kept.is_some()) {
+            steps.push(Step {
+                address: folder.with_path(file.path),
+                old: file.last_kept,
+                latest: file.delete.number,
+            });
+        }
         from = next;
     }
-    Ok(revivals)
+    Ok(steps)
 }
 
-async fn last_kept(desk: &Desk, address: &Address) -> Result<Option<Stored>> {
-    let (key, mut history) =
-        (desk.key(address).await?, History::of(desk, address, Recency::NEVER_BACKWARD).await?);
-    loop {
-        let page = history.page(8).await?;
-        let is_last = page.is_empty();
-        let found = page.into_iter().find_map(|version| Stored::of(address.clone(), key.project, version));
-        if found.is_some() || is_last {
-            return Ok(found);
+/// A file whose version of that moment is no longer known is left alone, and counts as a failure in `batch`.
+async fn plan_folder(
+    desk: &Desk,
+    folder: &Address,
+    moment: Time,
+    delete: bool,
+    batch: &mut Batch<'_>,
+) -> Result<Vec<Step>> {
+    let (prefix, mut from) = (desk.key(folder).await?, Some(String::new()));
+    let (mut steps, mut newer) = (Vec::new(), 0);
+    while let Some(start) = from {
+        let ChangesPage { changes, next } =
+            desk.user.changes_since(&prefix, moment, &start, desk.recency).await?;
+        for Change { path, latest, earlier } in changes {
+            let (address, latest) = (folder.with_path(path), latest.number);
+            match earlier {
+                Earlier::Live(old) => steps.push(Step { address, old: Some(*old), latest }),
+                Earlier::Absent if delete => steps.push(Step { address, old: None, latest }),
+                Earlier::Absent => newer += 1,
+                Earlier::Unknown => batch.add(Err(no_longer_known(&address))),
+            }
         }
+        from = next;
+    }
+    if newer > 0 && !desk.json {
+        eprintln!(
+            "keel: files that were not there at that time stay ({newer} of them); --delete deletes them"
+        );
+    }
+    Ok(steps)
+}
+
+fn no_longer_known(address: &Address) -> anyhow::Error {
+    not_found(address, "left alone: its version of that time may have expired or been erased; see `keel log`")
+}
+
+impl Step {
+    fn describe(&self) -> Line {
+        let (address, number) = (&self.address, self.old.as_ref().map(|old| old.number.0));
+        let (text, outcome) = match number {
+            Some(number) => (format!("would bring back version {number} of {address}"), "would restore"),
+            None => (format!("would delete {address}"), "would delete"),
+        };
+        Line { text, json: json!({ "url": address.url(), "outcome": outcome, "restored": number }) }
+    }
+
+    async fn apply(&self, desk: &Desk) -> Result<Line> {
+        let Self { address, old, latest } = self;
+        let Some(old) = old else { return rm::delete(desk, address, Condition::Version(*latest)).await };
+        let outcome = desk.user.restore(&desk.key(address).await?, old, *latest).await;
+        let line =
+            outcome.and_then(|it| show::update(&desk.user.client().directory(), "saved", address, &it));
+        let mut line = line.with_context(|| address.to_string())?;
+        line.json["restored"] = old.number.0.into();
+        Ok(Line { text: format!("brought back version {}: {}", old.number, line.text), ..line })
     }
 }
 
-/// On condition that nobody has saved since we looked.
-async fn restore(desk: &Desk, file: Stored, latest: VersionNumber) -> Result<Line> {
-    let (address, number) = (file.address.clone(), file.number);
-    let saved = save(desk, &Source::Keel(file), &address, Condition::Version(latest)).await;
-    let mut line = saved.with_context(|| address.to_string())?;
-    line.json["restored"] = number.0.into();
-    Ok(Line { text: format!("brought back version {number}: {}", line.text), ..line })
+/// `keel log` shows whole seconds, so a time without a fraction takes in every version that it shows with that time.
+fn moment(text: &str) -> Result<Time, String> {
+    if let Ok(ago) = humantime::parse_duration(text) {
+        return Ok(keel_net::now() - ago);
+    }
+    let time = humantime::parse_rfc3339_weak(text).ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok());
+    let time =
+        Time(0) + time.ok_or("give a time in UTC such as 2027-03-01T09:00:00Z, or an age such as 2h")?;
+    Ok(if text.contains('.') { time } else { Time(time.0 + 999_999) })
 }

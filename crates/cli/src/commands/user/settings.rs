@@ -15,7 +15,7 @@ use super::show::{self, Line};
 
 /// A number, or `None` for no limit.
 #[derive(Clone, Copy)]
-struct Limit(Option<u64>);
+pub struct Limit(pub Option<u64>);
 
 /// Set what a project that you own keeps, and its quota. Tighter limits delete old versions for good.
 #[derive(clap::Args)]
@@ -66,18 +66,11 @@ async fn report(desk: &Desk, name: &str, project: ProjectId, recency: Recency) -
     let (parts, takeovers) =
         tokio::try_join!(desk.user.ledgers(project, recency), desk.user.takeovers(project, recency))?;
     let mut line = line(name, &parts);
-    // The project's rings prove the keys. The names are a courtesy, for as long as the catalog answers.
-    let users = if takeovers.is_empty() {
-        Vec::new()
-    } else {
-        desk.user.client().users(recency).await.unwrap_or_default()
-    };
+    let owners = desk.user.identities(takeovers.iter().map(|takeover| takeover.owner)).await;
     let describe = |Takeover { owner, time, .. }: &Takeover| {
-        let name = users.iter().find(|user| user.key == *owner).map(|user| &user.name);
-        let who =
-            name.map_or(format!("key {owner}"), |name| format!("{} (key {owner:.8})", show::printable(name)));
+        let who = &owners[owner];
         let row = ("takeover", format!("the administrators made {who} an owner at {}", show::date(*time)));
-        (row, json!({ "owner": owner.to_string(), "name": name, "time": show::date(*time) }))
+        (row, json!({ "owner": owner.to_string(), "name": who.name(), "time": show::date(*time) }))
     };
     let (rows, objects): (Vec<_>, Vec<_>) = takeovers.iter().map(describe).unzip();
     line.text = format!("{}\n{}", line.text, show::table(&rows)).trim_end().to_owned();
@@ -111,7 +104,7 @@ pub async fn remove(desk: &Desk, Remove { name, erase_history }: &Remove) -> Res
 fn line(name: &str, parts: &[Certified<Ledger>]) -> Line {
     let mut whole = parts[0].value;
     parts[1..].iter().for_each(|part| whole.add(part));
-    let Ledger { settings, files, live_bytes, old_versions, old_bytes, .. } = whole;
+    let Ledger { settings, cap, files, live_bytes, old_versions, old_bytes, .. } = whole;
     let Settings { keep_seconds, keep_versions, quota, versioning, .. } = settings;
     let versioning = match versioning {
         Versioning::Never => "never enabled",
@@ -121,7 +114,8 @@ fn line(name: &str, parts: &[Certified<Ledger>]) -> Line {
     let room = Vec::from_iter(parts.iter().filter_map(|it| Some(it.allowance()?.saturating_sub(it.bytes()))));
     let divided = match Vec::from_iter(room.iter().copied().map(show::size)).join(", ") {
         sizes if room.len() > 1 => {
-            format!("; its rings have room for {sizes}. `keel project set` evens that out")
+            let remedy = if cap.bytes.is_some() { "`keel admin set-quota`" } else { "`keel project set`" };
+            format!("; its rings have room for {sizes}. {remedy} evens that out")
         }
         _ => String::new(),
     };
@@ -135,7 +129,7 @@ fn line(name: &str, parts: &[Certified<Ledger>]) -> Line {
             "at most",
             format!("{} old versions of each file", or_none(keep_versions.map(|count| count.to_string()))),
         ),
-        ("quota", or_none(quota.map(show::size)) + &divided),
+        ("quota", quota_in_words(quota, cap.bytes) + &divided),
         ("S3 versioning", versioning.into()),
     ];
     let in_step =
@@ -153,10 +147,18 @@ fn line(name: &str, parts: &[Certified<Ledger>]) -> Line {
     }
     let json = json!({
         "name": name, "files": files, "live_bytes": live_bytes, "old_versions": old_versions, "old_bytes": old_bytes,
-        "keep_seconds": keep_seconds, "keep_versions": keep_versions, "quota": quota, "room": room,
+        "keep_seconds": keep_seconds, "keep_versions": keep_versions, "quota": quota, "cap": cap.bytes, "room": room,
         "versioning": versioning, "in_step": in_step, "frozen": frozen,
     });
     Line { text: show::table(&rows), json }
+}
+
+pub fn quota_in_words(quota: Option<u64>, cap: Option<u64>) -> String {
+    match (quota.map(show::size), cap.map(show::size)) {
+        (quota, None) => quota.unwrap_or("unlimited".into()),
+        (None, Some(cap)) => format!("{cap} (set by the administrators)"),
+        (Some(quota), Some(cap)) => format!("{quota} (the administrators allow {cap})"),
+    }
 }
 
 fn limit<E: ToString>(text: &str, parse: impl Fn(&str) -> Result<u64, E>) -> Result<Limit, String> {
@@ -172,6 +174,6 @@ fn count(text: &str) -> Result<Limit, String> {
     limit(text, str::parse)
 }
 
-fn bytes(text: &str) -> Result<Limit, String> {
+pub fn bytes(text: &str) -> Result<Limit, String> {
     limit(text, |text| text.parse().map(|size: bytesize::ByteSize| size.0))
 }

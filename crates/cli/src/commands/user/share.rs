@@ -1,10 +1,8 @@
 //! `keel share`, `keel unshare` and `keel project members`
 
-use std::collections::{BTreeMap, BTreeSet};
-
 use anyhow::{Context, Result};
-use keel_client::{Error, Recency};
-use keel_proof::{PublicKey, Refusal, Right};
+use keel_client::{Access, Error};
+use keel_proof::{Refusal, Right};
 use serde_json::json;
 
 use super::address::project_name;
@@ -12,11 +10,12 @@ use super::desk::Desk;
 use super::exit::usage;
 use super::show::{self, Line, printable};
 
-/// Give someone a right in a project that you own, or change the one they have.
+/// Give a person or a group a right in a project that you own, or change the one they have.
 #[derive(clap::Args)]
 #[command(after_help = "Examples:
   keel share demo alice
-  keel share demo alice --right write")]
+  keel share demo alice --right write
+  keel share demo @ocean-lab    whoever is in that group, now or later")]
 pub struct Share {
     #[command(flatten)]
     target: Target,
@@ -24,7 +23,7 @@ pub struct Share {
     right: Level,
 }
 
-/// Take someone's right in a project away.
+/// Take a person's or a group's right in a project away. A person keeps any right that their group has.
 #[derive(clap::Args)]
 #[command(after_help = "Example:
   keel unshare demo alice")]
@@ -37,7 +36,7 @@ pub struct Unshare {
 struct Target {
     #[arg(value_parser = project_name)]
     project: String,
-    /// An enrolled user's name, or the key that their `keel whoami` shows.
+    /// An enrolled user's name, the key that their `keel whoami` shows, or @ and a group's name.
     user: String,
 }
 
@@ -65,7 +64,15 @@ pub async fn unshare(desk: &Desk, args: &Unshare) -> Result<()> {
 
 async fn grant(desk: &Desk, target: &Target, right: Option<Right>, effect: &str) -> Result<()> {
     let project = desk.user.client().project(&target.project).await?;
-    let key = key_of(desk, &target.user).await?;
+    if target.user.starts_with('@') && right == Some(Right::Own) {
+        return usage("a group may read or write, but only a person may be an owner");
+    }
+    if target.user.starts_with('@') && project.id.is_private() {
+        return usage(
+            "a private project cannot be shared with a group, whose manager could add any reader; share it with each person",
+        );
+    }
+    let key = desk.user.key_named(&target.user).await?;
     let outcome = desk.user.share(project.id, vec![(key, right)]).await?;
     match outcome.saved() {
         Err(error @ Error::Refused(Refusal::Invalid)) => {
@@ -85,40 +92,17 @@ async fn grant(desk: &Desk, target: &Target, right: Option<Right>, effect: &str)
 
 pub async fn members(desk: &Desk, name: &str) -> Result<()> {
     let project = desk.user.client().project(name).await?.id;
-    let rings = desk.user.members(project, desk.recency).await?;
-    let users = desk.user.client().users(desk.recency).await?;
-    let users = BTreeMap::from_iter(users.iter().map(|user| (user.key, user)));
-    let line = |key: &PublicKey| {
-        // The most that the user may do anywhere is what an owner needs to know.
-        let rights = BTreeSet::from_iter(rings.iter().map(|ring| ring.get(key)));
-        let right = rights.last().copied().flatten().map(|right| format!("{right:?}").to_lowercase());
-        let (name, revoked) =
-            (users.get(key).map(|user| &user.name), users.get(key).is_some_and(|user| user.revoked));
-        let remark = match (revoked, rights.len() == 1) {
-            (true, _) => "  (revoked)",
-            (false, false) => {
-                "  (in some rings only; run `keel share` or `keel unshare` for this user again)"
-            }
-            (false, true) => "",
+    let line = |Access { who, right, in_step }| {
+        let (key, right) = (who.key.to_string(), format!("{right:?}").to_lowercase());
+        let remark = if in_step {
+            ""
+        } else {
+            "  (in some rings only; run `keel share` or `keel unshare` for this user again)"
         };
-        let shown = name.map_or("not enrolled".into(), |name| printable(name));
         Line {
-            text: format!("{key}  {:<5}  {shown}{remark}", right.as_deref().unwrap_or_default()),
-            json: json!({ "user": key.to_string(), "name": name, "right": right, "revoked": revoked, "in_step": rights.len() == 1 }),
+            text: format!("{key}  {right:<5}  {who}{remark}"),
+            json: json!({ "user": key, "name": who.name(), "right": right, "revoked": who.is_revoked(), "in_step": in_step }),
         }
     };
-    desk.show(BTreeSet::from_iter(rings.iter().flat_map(BTreeMap::keys)).into_iter().map(line))
-}
-
-pub async fn key_of(desk: &Desk, user: &str) -> Result<PublicKey> {
-    if let Ok(key) = user.parse() {
-        return Ok(key);
-    }
-    let mut users = desk.user.client().users(Recency::Fresh).await?;
-    users.retain(|enrolled| enrolled.name == user && !enrolled.revoked);
-    match users.as_slice() {
-        [enrolled] => Ok(enrolled.key),
-        [] => Err(Error::NotFound(format!("nobody is enrolled as {user:?}; give their key instead")).into()),
-        _ => usage(format!("several users are named {user:?}; give the key instead")),
-    }
+    desk.show(desk.user.access(project, desk.recency).await?.into_iter().map(line))
 }

@@ -5,6 +5,7 @@ use std::time::{Duration, UNIX_EPOCH};
 
 pub use keel_admin::words::size;
 use keel_client::Certified;
+pub use keel_client::printable;
 use keel_proof::{Directory, Outcome, ServerId, Time, Version};
 use serde_json::{Value, json};
 
@@ -33,13 +34,6 @@ pub fn print(lines: impl IntoIterator<Item = Line>, as_json: bool) -> anyhow::Re
         if as_json { writeln!(out, "{json}")? } else { writeln!(out, "{text}")? }
     }
     Ok(out.flush()?)
-}
-
-/// Names come from other people, and must not be able to drive a terminal or fake a line.
-pub fn printable(name: &str) -> String {
-    let escape =
-        |letter: char| if letter.is_control() { letter.escape_default().to_string() } else { letter.into() };
-    name.chars().map(escape).collect()
 }
 
 pub fn table(rows: &[(&str, String)]) -> String {

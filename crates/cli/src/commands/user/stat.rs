@@ -27,13 +27,14 @@ pub async fn run(desk: &Desk, args: &Args) -> Result<()> {
     let (directory, head) = (desk.user.client().directory(), &found.certificate.head);
     let age = found.age.as_secs_f64();
     let kind = file.attributes().kind;
+    let author = &desk.user.identities([version.author]).await[&version.author];
     let mut rows = vec![
         (kind.name(), file.address.to_string()),
         ("version", file.number.to_string()),
         ("size", format!("{} bytes", file.content.size)),
         ("root", file.content.root.to_string()),
         ("saved", show::date(version.time)),
-        ("author", version.author.to_string()),
+        ("author", author.to_string()),
         ("signed by", show::signers(&directory, &found).join(", ")),
         ("head", format!("ring {}, epoch {}, height {}", head.ring, head.epoch, head.height)),
         (
@@ -51,6 +52,7 @@ pub async fn run(desk: &Desk, args: &Args) -> Result<()> {
         rows.insert(1, ("target", printable(&target)));
         json["target"] = target.into();
     }
+    json["author_name"] = author.name().into();
     json["age_s"] = age.into();
     json["certificate"] = show::certificate(&directory, &found);
     desk.show([Line { text: show::table(&rows), json }])

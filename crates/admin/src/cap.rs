@@ -1,0 +1,31 @@
+//! Limiting how much a project may hold.
+
+use keel_client::{Certified, divide_quota};
+use keel_proof::catalog::Project;
+use keel_proof::{Command, KeyRange, Ledger, Op, SetCap};
+
+use crate::takeover::ORDER_LIFETIME;
+use crate::{Authority, Error, Operator, Remote};
+
+impl Operator<Remote> {
+    /// Sets or lifts the cap in every ring of the project. `ledgers` has the ledger of each ring, by which the cap is
+    /// divided among the rings. If this is cut short, or a ring splits meanwhile, calling it again finishes the job.
+    pub async fn set_cap(
+        &self,
+        authority: &dyn Authority,
+        project: Project,
+        ledgers: &[Certified<Ledger>],
+        bytes: Option<u64>,
+    ) -> Result<(), Error> {
+        let held = Vec::from_iter(ledgers.iter().map(|ledger| ledger.bytes()));
+        let ranges = ledgers.iter().map(|ledger| ledger.certificate.head.range.clone());
+        let shares = ranges.zip(divide_quota(bytes.unwrap_or(0), &held)).collect();
+        let (rings, expires) = (KeyRange::of(project.id), keel_net::now() + ORDER_LIFETIME);
+        for mandate in
+            self.mandates(authority, [Command::SetCap(SetCap { project, bytes, shares, expires })])?
+        {
+            self.user().submit_across(&rings, Op::SetCap(Box::new(mandate))).await?.saved()?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,63 @@
+//! `keel admin group`
+
+use anyhow::Result;
+use futures_util::{StreamExt, TryStreamExt, stream};
+use keel_client::{Error, Recency};
+use keel_proof::catalog::Record;
+use keel_proof::group::Group;
+
+use super::console::Console;
+use super::words;
+use crate::commands::user::group::{group_name, require_all_rings};
+
+const SPREAD_AT_ONCE: usize = 16;
+
+/// Create or change a group, such as a lab. Its managers add and remove members, and invite new users.
+#[derive(clap::Args)]
+#[command(after_help = "A manager can join the group, and so use every project that is shared with it.
+
+Examples:
+  keel admin group ocean-lab --manager vera --invitations 50
+  keel admin group ocean-lab --dismiss vera --manager li")]
+pub struct Args {
+    #[arg(value_parser = group_name)]
+    name: String,
+    /// Make this enrolled user a manager. May be given several times.
+    #[arg(long, value_name = "USER")]
+    manager: Vec<String>,
+    /// Dismiss this manager, whose open invitations then no longer work. May be given several times.
+    #[arg(long, value_name = "USER")]
+    dismiss: Vec<String>,
+    /// How many users the managers may invite from now on [default: what is left, and 0 for a new group].
+    #[arg(long, value_name = "N")]
+    invitations: Option<u32>,
+}
+
+pub async fn run(console: &Console, args: &Args) -> Result<()> {
+    let mut group = match console.desk.user.group(&args.name).await {
+        Err(Error::NotFound(_)) => Group { name: args.name.clone(), managers: [].into(), invitations: 0 },
+        found => found?,
+    };
+    for name in &args.dismiss {
+        group.managers.remove(&console.person(name).await?);
+    }
+    for name in &args.manager {
+        group.managers.insert(console.person(name).await?);
+    }
+    group.invitations = args.invitations.unwrap_or(group.invitations);
+    let record = Record::Group(group);
+    say!("{}", words::record(console.directory(), &record));
+    console.confirm("Go ahead?")?;
+    console.operator.publish(&console.keyring, vec![record]).await?;
+    say!("Done. Owners can share with @{}, and its managers use `keel group`.", args.name);
+    console.desk.remember()
+}
+
+/// For new rings. They need the memberships that have ended too, or a former member could show them an old proof.
+pub async fn spread_all_memberships(console: &Console) -> Result<()> {
+    let user = &console.desk.user;
+    let memberships = stream::iter(user.memberships(None, Recency::Fresh).await?);
+    let spread =
+        async |membership| require_all_rings(user.spread(Record::Membership(membership).key()).await?);
+    memberships.map(spread).buffer_unordered(SPREAD_AT_ONCE).try_collect().await
+}

@@ -1,0 +1,102 @@
+//! `keel admin projects` and `set-quota`: how much each project holds, and how much it may hold.
+
+use std::cmp::Reverse;
+
+use anyhow::{Context, Result};
+use futures_util::{StreamExt, stream};
+use keel_client::{Identity, Recency, User};
+use keel_proof::Ledger;
+use keel_proof::catalog::Project;
+use serde_json::json;
+
+use super::console::Console;
+use crate::commands::user::address::project_name;
+use crate::commands::user::exit::{self, usage};
+use crate::commands::user::settings::{Limit, bytes, quota_in_words};
+use crate::commands::user::show::{Line, size};
+
+const PROJECTS_AT_ONCE: usize = 128;
+
+/// Limit how much a project may hold, old versions included. Its owners cannot raise this limit.
+#[derive(clap::Args)]
+#[command(
+    after_help = "Nothing is deleted. A project over its quota refuses every save that needs more room.
+
+Examples:
+  keel admin set-quota corals 2TB
+  keel admin set-quota corals unlimited"
+)]
+pub struct SetQuota {
+    #[arg(value_parser = project_name)]
+    project: String,
+    #[arg(value_parser = bytes)]
+    size: Limit,
+}
+
+/// A project whose ring does not answer is an error, and the other projects are still listed.
+pub async fn list(console: &Console) -> Result<()> {
+    let (administrator, recency) = (&administrator(console)?, console.desk.recency);
+    let projects = administrator.client().projects(recency).await?;
+    let founders = console.desk.user.identities(projects.iter().map(|project| project.owner)).await;
+    let read = async |project: &Project| {
+        let ledger = administrator
+            .ledger(project.id, recency)
+            .await
+            .with_context(|| format!("keel://{}", project.name));
+        ledger.map(|ledger| (project.clone(), ledger.value))
+    };
+    let results: Vec<_> = stream::iter(&projects).map(read).buffered(PROJECTS_AT_ONCE).collect().await;
+    let (mut sizes, mut errors) = (Vec::new(), Vec::new());
+    for result in results {
+        match result {
+            Ok(size) => sizes.push(size),
+            Err(error) => errors.push(error),
+        }
+    }
+    sizes.sort_by_key(|(_, ledger)| Reverse(ledger.bytes()));
+    console
+        .desk
+        .show(sizes.iter().map(|(project, ledger)| line(project, ledger, &founders[&project.owner])))?;
+    let last = errors.pop();
+    errors.iter().for_each(|error| exit::warn(error, console.desk.json));
+    last.map_or(Ok(()), Err)
+}
+
+fn line(project: &Project, ledger: &Ledger, founder: &Identity) -> Line {
+    let Ledger { files, live_bytes, old_bytes, settings, cap, .. } = *ledger;
+    let (name, total, old) = (&project.name, size(ledger.bytes()), size(old_bytes));
+    let quota = quota_in_words(settings.quota, cap.bytes);
+    Line {
+        text: format!(
+            "{name:<24} {total:>9} ({old} of history) in {files} files; quota {quota}; created by {founder}"
+        ),
+        json: json!({
+            "name": name, "files": files, "live_bytes": live_bytes, "old_bytes": old_bytes,
+            "quota": settings.quota, "cap": cap.bytes, "creator": project.owner.to_string(),
+        }),
+    }
+}
+
+pub async fn set_quota(console: &Console, args: &SetQuota) -> Result<()> {
+    let (client, name, Limit(bytes)) = (console.desk.user.client(), &args.project, args.size);
+    client.look_up_project(name, Recency::Fresh).await?;
+    let project = client.project(name).await?;
+    let ledgers = administrator(console)?.ledgers(project.id, Recency::Fresh).await?;
+    let held = size(ledgers.iter().map(|ledger| ledger.bytes()).fold(0, u64::saturating_add));
+    let limit = bytes.map_or("unlimited".into(), size);
+    console.confirm(&format!("keel://{name} holds {held}. Set its quota to {limit}?"))?;
+    let ordered = console.operator.set_cap(&console.keyring, project, &ledgers, bytes).await;
+    ordered.context("some of the project's rings may not have the new quota; run this command again")?;
+    say!("The administrators' quota for keel://{name} is {limit}.");
+    console.desk.remember()
+}
+
+/// Servers show a project's size to its members, and to a reader who has an administrator's key.
+fn administrator(console: &Console) -> Result<User> {
+    let user = &console.desk.user;
+    match console.keyring.administrator() {
+        Some(key) if key.public() == user.key() => Ok(user.clone()),
+        Some(key) => Ok(user.client().user(key.clone())),
+        None => usage("this needs an administrator's key; give it with --key"),
+    }
+}

@@ -1,0 +1,153 @@
+//! `keel group`
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use keel_admin::Invite;
+use keel_client::{Error, Identity, MissedRings, Recency};
+use keel_proof::group::{Group, INVITATION_LIFETIME, Membership};
+use keel_proof::{Document, Refusal};
+use serde_json::json;
+
+use super::desk::Desk;
+use super::exit::{Reworded, usage};
+use super::show::{Line, date, printable};
+use crate::commands::admin::files;
+
+/// List groups, such as labs, and manage your own. The administrators create a group with `keel admin group`.
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// List the groups, with their managers.
+    Ls,
+    /// List who is in a group.
+    Members {
+        #[arg(value_parser = group_name)]
+        group: String,
+    },
+    /// As its manager, add an enrolled user to a group. They get every right that the group has.
+    Add(Member),
+    /// As its manager, remove a user from a group.
+    Remove(Member),
+    /// As its manager, write a file with which one new user can run `keel login`, and join the group.
+    #[command(after_help = "Example:
+  keel group invite ocean-lab alice    enrols alice@ocean-lab")]
+    Invite(Invitee),
+}
+
+#[derive(clap::Args)]
+pub struct Member {
+    #[arg(value_parser = group_name)]
+    group: String,
+    /// An enrolled user's name, or the key that their `keel whoami` shows.
+    user: String,
+}
+
+#[derive(clap::Args)]
+pub struct Invitee {
+    #[arg(value_parser = group_name)]
+    group: String,
+    /// Others will know them as NAME@GROUP.
+    name: String,
+    /// [default: NAME@GROUP.invite]
+    #[arg(long, value_name = "FILE")]
+    out: Option<PathBuf>,
+    /// How long it can be used for: less than 30 days.
+    #[arg(long, value_name = "TIME", default_value = "7d", value_parser = humantime::parse_duration)]
+    valid: Duration,
+}
+
+pub async fn run(desk: &Desk, command: &Command) -> Result<()> {
+    match command {
+        Command::Ls => list(desk).await,
+        Command::Members { group } => members(desk, group).await,
+        Command::Add(member) => set_member(desk, member, true).await,
+        Command::Remove(member) => set_member(desk, member, false).await,
+        Command::Invite(invitee) => invite(desk, invitee).await,
+    }
+}
+
+/// The `@` is optional here.
+pub fn group_name(text: &str) -> Result<String, Error> {
+    let group = Group { name: text.trim_start_matches('@').into(), managers: [].into(), invitations: 0 };
+    group.check().map(|()| group.name).map_err(Error::Invalid)
+}
+
+async fn list(desk: &Desk) -> Result<()> {
+    let groups = desk.user.groups(desk.recency).await?;
+    let people = desk.user.identities(groups.iter().flat_map(|group| group.managers.iter().copied())).await;
+    let line = |Group { name, managers, invitations }: &Group| {
+        let shown = Vec::from_iter(managers.iter().map(|key| people[key].to_string())).join(", ");
+        let shown = if managers.is_empty() { "nobody" } else { &shown };
+        let keys = Vec::from_iter(managers.iter().map(ToString::to_string));
+        Line {
+            text: format!("@{:<23} {invitations:>4} invitations left  managed by {shown}", printable(name)),
+            json: json!({ "name": name, "managers": keys, "invitations": invitations }),
+        }
+    };
+    desk.show(groups.iter().map(line))
+}
+
+async fn members(desk: &Desk, group: &str) -> Result<()> {
+    let memberships = desk.user.memberships(Some(desk.user.group(group).await?.key()), desk.recency).await?;
+    let keys = memberships.iter().filter(|membership| membership.is_member).map(|membership| membership.user);
+    let mut members = Vec::from_iter(desk.user.identities(keys).await.into_values());
+    members.sort_by_cached_key(Identity::name);
+    desk.show(members.iter().map(|who| Line {
+        text: format!("{}  {who}", who.key),
+        json: json!({ "user": who.key.to_string(), "name": who.name(), "revoked": who.is_revoked() }),
+    }))
+}
+
+async fn set_member(desk: &Desk, Member { group, user }: &Member, is_member: bool) -> Result<()> {
+    let (found, key) = tokio::try_join!(desk.user.group(group), desk.user.key_named(user))?;
+    let missed = desk.user.set_member(Membership { group: found.key(), user: key, is_member }).await;
+    require_all_rings(missed.map_err(|error| explain(error, group))?)?;
+    desk.show([Line {
+        text: format!("{} is {} @{group}", printable(user), if is_member { "in" } else { "no longer in" }),
+        json: json!({ "group": group, "user": key.to_string(), "member": is_member }),
+    }])
+}
+
+async fn invite(desk: &Desk, args: &Invitee) -> Result<()> {
+    let group = desk.user.group(&args.group).await?;
+    let suffix = format!("@{}", group.name);
+    let name = format!("{}{suffix}", args.name.trim_end_matches(&suffix));
+    if args.valid >= INVITATION_LIFETIME {
+        return usage("a manager's invitation must be valid for less than 30 days");
+    }
+    if desk.user.client().users(Recency::Fresh).await?.iter().any(|user| user.name == name && !user.revoked) {
+        return usage(format!("{name} is enrolled already; choose another name, or use `keel group add`"));
+    }
+    let expires = keel_net::now() + args.valid;
+    let invite = Invite::by_manager(&desk.user, &group, &name, expires).await;
+    let file = args.out.clone().unwrap_or_else(|| format!("{name}.invite").into());
+    files::write(&file, &invite.map_err(|error| explain(error, &group.name))?.to_text())?;
+    let (file, expires) = (file.display().to_string(), date(expires));
+    desk.show([Line {
+        text: format!("Send {file} to {name} privately. `keel login` takes it once, until {expires}."),
+        json: json!({ "name": name, "file": file, "expires": expires }),
+    }])
+}
+
+/// A change of membership is complete only when every ring has it.
+pub fn require_all_rings(missed: MissedRings) -> Result<()> {
+    let rings = Vec::from_iter(missed.iter().map(|(ring, _)| ring.to_string())).join(", ");
+    let Some((_, error)) = missed.into_iter().next() else { return Ok(()) };
+    Err(error).context(format!(
+        "the catalog has the change of membership, but these rings do not: {rings}; run the same command again"
+    ))
+}
+
+/// The rings' refusals are worded for projects.
+fn explain(error: Error, group: &str) -> anyhow::Error {
+    let why = match error {
+        Error::Refused(Refusal::Denied) => format!("you are not a manager of @{group}; see `keel group ls`"),
+        Error::Refused(Refusal::Quota) => {
+            format!("@{group} has no invitations left; ask the administrators for more")
+        }
+        Error::Refused(Refusal::Invalid) => "only an enrolled user can be in a group".into(),
+        error => return error.into(),
+    };
+    Reworded { why, class: error.class() }.into()
+}

@@ -1,0 +1,79 @@
+//! Groups, and what their managers do.
+//!
+//! The catalog decides who is in a group. A change takes effect in each other ring once that ring has imported it,
+//! as a revocation does, so whoever makes the change carries it to every ring.
+
+use futures_util::future::join_all;
+use keel_proof::catalog::{GROUPS, Invitation, MEMBERSHIPS, Record, group_key};
+use keel_proof::group::{Group, Inviter, Membership};
+use keel_proof::{Key, Op, ProjectId, PublicKey, RingId, Time};
+
+use super::User;
+use crate::{Error, Recency};
+
+/// The founded rings in whose ranges some ring did not take a record, each with the reason.
+pub type MissedRings = Vec<(RingId, Error)>;
+
+impl User {
+    pub async fn group(&self, name: &str) -> Result<Group, Error> {
+        match self.record(group_key(&Group::key_of(name)), Recency::Fresh).await? {
+            Some(Record::Group(group)) => Ok(group),
+            _ => Err(Error::NotFound(format!("there is no group named {name:?}; see `keel group ls`"))),
+        }
+    }
+
+    /// By name.
+    pub async fn groups(&self, recency: Recency) -> Result<Vec<Group>, Error> {
+        let records = self.records_under(GROUPS.into(), recency).await?;
+        let group =
+            |record: &Record| if let Record::Group(group) = record { Some(group.clone()) } else { None };
+        let mut groups = Vec::from_iter(records.all().filter_map(group));
+        groups.sort_by(|a, b| a.name.cmp(&b.name));
+        Ok(groups)
+    }
+
+    /// The memberships of one group, or of all. Those that have ended are among them.
+    pub async fn memberships(
+        &self,
+        group: Option<PublicKey>,
+        recency: Recency,
+    ) -> Result<Vec<Membership>, Error> {
+        let prefix = group.map_or(MEMBERSHIPS.into(), |group| format!("{MEMBERSHIPS}{group}/"));
+        let membership = |record: &Record| if let Record::Membership(it) = record { Some(*it) } else { None };
+        Ok(self.records_under(prefix, recency).await?.all().filter_map(membership).collect())
+    }
+
+    /// As the group's manager, adds a user or removes a member. Calling it again finishes the job in missed rings.
+    pub async fn set_member(&self, membership: Membership) -> Result<MissedRings, Error> {
+        self.submit(&self.prepare(Key::new(ProjectId::CATALOG, ""), Op::SetMember(membership))?)
+            .await?
+            .saved()?;
+        self.spread(Record::Membership(membership).key()).await
+    }
+
+    /// As the group's manager, lets the holder of `ticket` enrol one key as `name`, and join the group.
+    pub async fn invite(
+        &self,
+        group: &Group,
+        name: &str,
+        ticket: PublicKey,
+        expires: Time,
+    ) -> Result<(), Error> {
+        group.check_invitee(name).map_err(Error::Invalid)?;
+        let inviter = Some(Inviter { group: group.key(), manager: self.key() });
+        let op = Op::Invite(Box::new(Invitation { ticket, name: name.to_owned(), expires, inviter }));
+        self.submit(&self.prepare(Key::new(ProjectId::CATALOG, ""), op)?).await?.saved().map(drop)
+    }
+
+    /// Brings the catalog's record at this key, a membership or a revocation, into every other ring.
+    pub async fn spread(&self, record: Key) -> Result<MissedRings, Error> {
+        let (fact, ()) = tokio::try_join!(self.prove(record, Recency::Fresh), self.client.refresh_layout())?;
+        let directory = self.client.directory();
+        let rings = directory.rings.values().filter(|founded| founded.ring != RingId::CATALOG);
+        let imports = rings.map(|founded| {
+            let fact = fact.clone();
+            async move { self.import(fact, &founded.range).await.err().map(|error| (founded.ring, error)) }
+        });
+        Ok(join_all(imports).await.into_iter().flatten().collect())
+    }
+}

@@ -1,0 +1,171 @@
+//! What a folder held earlier, and bringing that back. A restore saves a new version, so it loses nothing.
+
+use futures_util::{StreamExt, TryStreamExt, stream};
+use keel_proof::{Condition, Key, Listed, Outcome, Time, Version, VersionNumber};
+
+use super::User;
+use crate::{Certified, Error, Page, Paging, Recency};
+
+const HISTORIES_AT_ONCE: usize = 256;
+/// Most searches end within a few versions. Each further page of a history is twice as long.
+const FIRST_HISTORY_PAGE: u32 = 8;
+
+#[derive(Clone, Debug)]
+pub struct DeletedFile {
+    pub path: String,
+    /// The file's latest version, which says who deleted it and when.
+    pub delete: Version,
+    /// The newest version that has content. `None` if all of those have expired or been erased.
+    pub last_kept: Option<Version>,
+}
+
+/// A page may be short, or empty, and not the last.
+#[derive(Clone, Debug)]
+pub struct DeletedPage {
+    pub files: Vec<DeletedFile>,
+    /// The `from` of the following page.
+    pub next: Option<String>,
+}
+
+/// A file that differs from what it was at some moment, or that may differ.
+#[derive(Clone, Debug)]
+pub struct Change {
+    pub path: String,
+    pub latest: Version,
+    pub earlier: Earlier,
+}
+
+/// What a file was at some moment.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Earlier {
+    /// This version, which has content, was the latest.
+    Live(Box<Version>),
+    /// The file had not been created yet, or was deleted.
+    Absent,
+    /// A version that may have been the latest then has expired or been erased.
+    Unknown,
+}
+
+/// A page may be short, or empty, and not the last.
+#[derive(Clone, Debug)]
+pub struct ChangesPage {
+    pub changes: Vec<Change>,
+    /// The `from` of the following page.
+    pub next: Option<String>,
+}
+
+impl User {
+    /// One page of the deleted files whose path starts with `prefix.path`, from the path `from` on.
+    pub async fn deleted_files(
+        &self,
+        prefix: &Key,
+        from: &str,
+        recency: Recency,
+    ) -> Result<DeletedPage, Error> {
+        let (mut files, next) = self.latest_versions(prefix, from, recency).await?;
+        files.retain(|(_, latest)| latest.content.is_none());
+        let search = |(path, delete): (String, Version)| async move {
+            let last_kept = self.last_kept(&Key::new(prefix.project, &path), &delete).await?;
+            Ok::<_, Error>(DeletedFile { path, delete, last_kept })
+        };
+        let files = stream::iter(files).map(search).buffered(HISTORIES_AT_ONCE).try_collect().await?;
+        Ok(DeletedPage { files, next })
+    }
+
+    /// The newest kept version below `latest` that has content. This user must have read `latest`.
+    pub async fn last_kept(&self, key: &Key, latest: &Version) -> Result<Option<Version>, Error> {
+        Ok(self.search_history(key, latest, |version| version.content.is_some()).await?.0)
+    }
+
+    /// One page of the files whose path starts with `prefix.path`, and that are not as they were at `moment`.
+    pub async fn changes_since(
+        &self,
+        prefix: &Key,
+        moment: Time,
+        from: &str,
+        recency: Recency,
+    ) -> Result<ChangesPage, Error> {
+        let (mut files, next) = self.latest_versions(prefix, from, recency).await?;
+        files.retain(|(_, latest)| latest.time > moment);
+        let search = |(path, latest): (String, Version)| async move {
+            let earlier = self.file_at(&Key::new(prefix.project, &path), &latest, moment).await?;
+            Ok::<_, Error>(Change { path, latest, earlier })
+        };
+        let mut changes: Vec<Change> =
+            stream::iter(files).map(search).buffered(HISTORIES_AT_ONCE).try_collect().await?;
+        changes.retain(|Change { latest, earlier, .. }| match earlier {
+            Earlier::Live(then) => (then.content, &then.metadata) != (latest.content, &latest.metadata),
+            Earlier::Absent => latest.content.is_some(),
+            Earlier::Unknown => true,
+        });
+        Ok(ChangesPage { changes, next })
+    }
+
+    /// What the file was at `moment`, by its ring's clock. This user must have read `latest`.
+    pub async fn file_at(&self, key: &Key, latest: &Version, moment: Time) -> Result<Earlier, Error> {
+        let (found, successor) = if latest.time <= moment {
+            (Some(latest.clone()), latest.number.next())
+        } else {
+            self.search_history(key, latest, |version| version.time <= moment).await?
+        };
+        // Numbers have no gaps, so a gap in the history hides a version, whose time is no longer known.
+        if found.as_ref().map_or(VersionNumber(0), |version| version.number).next() != successor {
+            return Ok(Earlier::Unknown);
+        }
+        Ok(found
+            .filter(|version| version.content.is_some())
+            .map_or(Earlier::Absent, |it| Earlier::Live(it.into())))
+    }
+
+    /// Saves `old` again as the file's next version, on condition that `latest` is still the latest.
+    pub async fn restore(
+        &self,
+        key: &Key,
+        old: &Version,
+        latest: VersionNumber,
+    ) -> Result<Certified<Outcome>, Error> {
+        let condition = Condition::Version(latest);
+        let Some(content) = old.content else { return self.delete(key, condition).await };
+        let staged = self.stage_copy(key, content, key).await?;
+        self.submit(&self.prepare_staged(key, staged, condition, old.metadata.clone())?).await
+    }
+
+    /// One page of files with their latest versions, deletes included, and the `from` of the following page.
+    async fn latest_versions(
+        &self,
+        prefix: &Key,
+        from: &str,
+        recency: Recency,
+    ) -> Result<(Vec<(String, Version)>, Option<String>), Error> {
+        let paging = Paging { deleted: true, ..Paging::starting_at(from) };
+        let Page { items, next } = self.list(prefix, paging, recency).await?.value;
+        let file =
+            |item| if let Listed::File { path, version } = item { Some((path, version)) } else { None };
+        Ok((items.into_iter().filter_map(file).collect(), next))
+    }
+
+    /// The newest kept version below `latest` that is `wanted`, and the number of the last version passed over.
+    async fn search_history(
+        &self,
+        key: &Key,
+        latest: &Version,
+        wanted: impl Fn(&Version) -> bool,
+    ) -> Result<(Option<Version>, VersionNumber), Error> {
+        let (mut passed, mut limit) = (latest.number, FIRST_HISTORY_PAGE);
+        while passed > VersionNumber(1) {
+            // Reading `latest` raised this user's floor, so any age will do.
+            let page = self.history(key, Some(passed), limit, Recency::NEVER_BACKWARD).await?.value;
+            if page.is_empty() {
+                break;
+            }
+            for version in page {
+                if wanted(&version) {
+                    return Ok((Some(version), passed));
+                }
+                passed = version.number;
+            }
+            limit = limit.saturating_mul(2);
+        }
+        Ok((None, passed))
+    }
+}

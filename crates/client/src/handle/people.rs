@@ -1,0 +1,169 @@
+//! Who a key stands for, and who has access to a project. Names come from the catalog, and are proved like any file.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fmt;
+use std::time::Duration;
+
+use futures_util::{StreamExt, stream};
+use keel_proof::catalog::{Record, group_key, user_key};
+use keel_proof::{Invalid, ProjectId, PublicKey, Right};
+
+use super::User;
+use crate::{Error, Recency, printable};
+
+/// Projects work while the catalog is out of reach, so a caller waits no longer than this for a name.
+const NAME_PATIENCE: Duration = Duration::from_secs(2);
+const LOOKUPS_AT_ONCE: usize = 256;
+/// The characters of a name that are shown.
+const SHOWN_LENGTH: usize = 128;
+
+/// Its `Display` is safe on a terminal. Names need not be unique, so it always shows the start of the key.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Identity {
+    pub key: PublicKey,
+    pub kind: IdentityKind,
+}
+
+/// A name here is as the catalog has it, and may hold any character.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum IdentityKind {
+    User {
+        name: String,
+        revoked: bool,
+    },
+    Group {
+        name: String,
+    },
+    /// An owner may share a project with any key.
+    NotEnrolled,
+    /// The catalog did not answer in time.
+    Unknown,
+}
+
+/// One user's or group's right in a project.
+#[derive(Clone, Debug)]
+pub struct Access {
+    pub who: Identity,
+    /// The highest in any of the project's rings.
+    pub right: Right,
+    /// False while a change has reached only some of the project's rings.
+    pub in_step: bool,
+}
+
+impl Identity {
+    /// In the form that [`User::key_named`] takes.
+    pub fn name(&self) -> Option<String> {
+        match &self.kind {
+            IdentityKind::User { name, .. } => Some(name.clone()),
+            IdentityKind::Group { name } => Some(format!("@{name}")),
+            IdentityKind::NotEnrolled | IdentityKind::Unknown => None,
+        }
+    }
+
+    pub fn is_revoked(&self) -> bool {
+        matches!(self.kind, IdentityKind::User { revoked: true, .. })
+    }
+}
+
+impl fmt::Display for Identity {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let key = self.key;
+        f.pad(&match &self.kind {
+            IdentityKind::User { name, revoked } => {
+                let name = printable(&String::from_iter(name.chars().take(SHOWN_LENGTH)));
+                format!("{name} (key {key:.8}{})", if *revoked { ", revoked" } else { "" })
+            }
+            IdentityKind::Group { name } => format!("@{} (a group)", printable(name)),
+            IdentityKind::NotEnrolled => format!("key {key:.8} (not enrolled)"),
+            IdentityKind::Unknown => format!("key {key:.8} (name unknown)"),
+        })
+    }
+}
+
+impl User {
+    /// Has an entry for each of the keys.
+    pub async fn identities(
+        &self,
+        keys: impl IntoIterator<Item = PublicKey>,
+    ) -> BTreeMap<PublicKey, Identity> {
+        let deadline = tokio::time::Instant::now() + NAME_PATIENCE;
+        let identify = |key| async move {
+            let found = tokio::time::timeout_at(deadline, self.identify(key)).await;
+            (key, Identity { key, kind: found.ok().and_then(Result::ok).unwrap_or(IdentityKind::Unknown) })
+        };
+        stream::iter(BTreeSet::from_iter(keys))
+            .map(identify)
+            .buffer_unordered(LOOKUPS_AT_ONCE)
+            .collect()
+            .await
+    }
+
+    /// Any copy of the catalog can show a name. Only a fresh copy can show that a key has none.
+    pub(super) async fn identify(&self, key: PublicKey) -> Result<IdentityKind, Error> {
+        for recency in [Recency::NEVER_BACKWARD, Recency::Fresh] {
+            match tokio::try_join!(
+                self.record(user_key(&key), recency),
+                self.record(group_key(&key), recency)
+            )? {
+                // An invitation can enrol a key without holding it, so a user's record must not hide a group.
+                (_, Some(Record::Group(group))) => return Ok(IdentityKind::Group { name: group.name }),
+                (Some(Record::User(user)), _) => {
+                    return Ok(IdentityKind::User { name: user.name, revoked: user.revoked });
+                }
+                _ => {}
+            }
+        }
+        Ok(IdentityKind::NotEnrolled)
+    }
+
+    /// The key that a person means by an enrolled user's name, by `@` and a group's name, or by a key in hex.
+    pub async fn key_named(&self, name: &str) -> Result<PublicKey, Error> {
+        if let Ok(key) = name.parse() {
+            return Ok(key);
+        }
+        if let Some(group) = name.strip_prefix('@') {
+            return Ok(self.group(group).await?.key());
+        }
+        let mut users = self.client.users(Recency::Fresh).await?;
+        users.retain(|user| user.name == name && !user.revoked);
+        match users.as_slice() {
+            [user] => Ok(user.key),
+            [] => Err(Error::NotFound(format!("nobody is enrolled as {name:?}; give their key instead"))),
+            _ => {
+                Err(Error::Invalid(Invalid::Malformed("several users have that name; give the key instead")))
+            }
+        }
+    }
+
+    /// Everyone who has a right in the project: owners first, and then by name.
+    pub async fn access(&self, project: ProjectId, recency: Recency) -> Result<Vec<Access>, Error> {
+        let rings = self.members(project, recency).await?;
+        let identities =
+            self.identities(rings.iter().flat_map(BTreeMap::keys).copied().collect::<Vec<_>>()).await;
+        let access = |who: Identity| {
+            let rights = BTreeSet::from_iter(rings.iter().map(|ring| ring.get(&who.key).copied()));
+            Some(Access { who, right: (*rights.last()?)?, in_step: rights.len() == 1 })
+        };
+        let mut all = Vec::from_iter(identities.into_values().filter_map(access));
+        all.sort_by_cached_key(|access| (std::cmp::Reverse(access.right), access.who.name()));
+        Ok(all)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_hostile_name_is_shown_short_and_visible_and_with_its_key() {
+        let shown = |name: &str| {
+            let kind = IdentityKind::User { name: name.into(), revoked: false };
+            Identity { key: PublicKey([0xab; 32]), kind }.to_string()
+        };
+        assert_eq!(
+            shown("Zoë\n\x1b[2J\u{202e}\u{200b}"),
+            "Zoë\\n\\u{1b}[2J\\u{202e}\\u{200b} (key abababab)"
+        );
+        assert_eq!(shown(&"a".repeat(4000)), format!("{} (key abababab)", "a".repeat(SHOWN_LENGTH)));
+    }
+}

@@ -1,0 +1,56 @@
+//! What a group's managers may do in the catalog, with no order from the administrators.
+//!
+//! - A manager adds enrolled users to the group, and removes members.
+//! - A manager invites new users into the group: no more than the administrators allowed, for at most 30 days,
+//!   and only under names that end in the group's name.
+//! - A manager who has been dismissed or revoked can do neither, and that manager's open invitations are void.
+
+use keel_proof::catalog::{Invitation, Record, group_key, invitation_key, user_key};
+use keel_proof::group::{Group, INVITATION_LIFETIME, Inviter, Membership};
+use keel_proof::{ProjectId, PublicKey, Refusal, Request, RequestId};
+
+use crate::execution::{Execution, Step, require};
+
+impl Execution {
+    pub(crate) fn invite(&mut self, id: RequestId, request: &Request, invitation: &Invitation) -> Step {
+        require(request.key.project == ProjectId::CATALOG, Refusal::Invalid)?;
+        let inviter = invitation.inviter.filter(|it| it.manager == request.author).ok_or(Refusal::Denied)?;
+        let group = self.managed_group(inviter)?;
+        require(group.check_invitee(&invitation.name).is_ok(), Refusal::Invalid)?;
+        require(invitation.expires <= self.time + INVITATION_LIFETIME, Refusal::Invalid)?;
+        require(!invitation.ticket.is_weak(), Refusal::Invalid)?;
+        // Otherwise a manager could overwrite someone else's invitation.
+        require(self.record(&invitation_key(&invitation.ticket))?.is_none(), Refusal::Denied)?;
+        let invitations = group.invitations.checked_sub(1).ok_or(Refusal::Quota)?;
+        self.publish(id, request, &Record::Group(Group { invitations, ..group }))?;
+        self.publish(id, request, &Record::Invitation(invitation.clone()))
+    }
+
+    /// Succeeds, and writes nothing, if the catalog says so already.
+    pub(crate) fn set_member(&mut self, id: RequestId, request: &Request, membership: Membership) -> Step {
+        require(request.key.project == ProjectId::CATALOG, Refusal::Invalid)?;
+        self.managed_group(Inviter { group: membership.group, manager: request.author })?;
+        require(self.record(&user_key(&membership.user))?.is_some(), Refusal::Invalid)?;
+        let record = Record::Membership(membership);
+        if self.record(&record.key())?.as_ref() == Some(&record) {
+            return Ok(());
+        }
+        self.publish(id, request, &record)
+    }
+
+    /// Refuses unless the manager is one now.
+    pub(crate) fn managed_group(&self, Inviter { group, manager }: Inviter) -> Step<Group> {
+        match self.record(&group_key(&group))? {
+            Some(Record::Group(group))
+                if group.managers.contains(&manager) && self.is_enrolled(&manager)? =>
+            {
+                Ok(group)
+            }
+            _ => Err(Refusal::Denied.into()),
+        }
+    }
+
+    pub(crate) fn is_enrolled(&self, user: &PublicKey) -> Step<bool> {
+        Ok(matches!(self.record(&user_key(user))?, Some(Record::User(user)) if !user.revoked))
+    }
+}

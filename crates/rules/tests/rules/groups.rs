@@ -1,0 +1,141 @@
+//! Groups: what their managers may do, and what right a member has.
+
+use std::time::Duration;
+
+use keel_proof::catalog::{Fact, Invitation, Record};
+use keel_proof::group::{Group, INVITATION_LIFETIME, Inviter, Membership};
+use keel_proof::*;
+
+use crate::ring::*;
+
+const MANAGER: u32 = 40;
+const NEWCOMER: u32 = 41;
+const TICKETS: [u32; 3] = [50, 51, 52];
+
+fn lab(managers: &[u32], invitations: u32) -> Record {
+    Record::Group(Group {
+        name: "lab".into(),
+        managers: managers.iter().copied().map(public).collect(),
+        invitations,
+    })
+}
+
+fn membership(user: u32, is_member: bool) -> Membership {
+    Membership { group: Group::key_of("lab"), user: public(user), is_member }
+}
+
+impl Ring {
+    /// A catalog in which the lab's manager has two invitations.
+    fn with_lab() -> Self {
+        let mut catalog = Self::catalog();
+        assert_eq!(catalog.publish(&[(0, user(MANAGER, false)), (0, lab(&[MANAGER], 2))]), DONE);
+        catalog
+    }
+
+    fn ask_catalog(&mut self, author: u32, op: Op) -> Outcome {
+        self.run(author, Key::new(ProjectId::CATALOG, ""), op)
+    }
+
+    fn invitation(&self, manager: u32, ticket: u32) -> Invitation {
+        let inviter = Some(Inviter { group: Group::key_of("lab"), manager: public(manager) });
+        Invitation {
+            ticket: public(ticket),
+            name: "ada@lab".into(),
+            expires: self.time + INVITATION_LIFETIME,
+            inviter,
+        }
+    }
+
+    fn invite(&mut self, manager: u32, ticket: u32) -> Outcome {
+        self.ask_catalog(manager, Op::Invite(self.invitation(manager, ticket).into()))
+    }
+
+    /// The manager puts the guest into the lab, or out of it.
+    fn guest_in_lab(&mut self, is_member: bool) -> Fact {
+        assert_eq!(self.ask_catalog(MANAGER, Op::SetMember(membership(GUEST, is_member))), DONE);
+        self.fact(&Record::Membership(membership(GUEST, is_member)))
+    }
+
+    fn share_with_lab(&mut self, right: Right) {
+        assert_eq!(
+            self.run(OWNER, file(""), Op::Share { grants: vec![(Group::key_of("lab"), Some(right))] }),
+            DONE
+        );
+    }
+
+    fn right_of(&self, user: u32) -> Option<Right> {
+        self.tip.state.right(project().id, &public(user)).unwrap()
+    }
+}
+
+#[test]
+fn a_manager_invites_no_more_users_than_were_allowed_and_they_join_the_group() {
+    let mut catalog = Ring::with_lab();
+    assert_eq!(
+        TICKETS.map(|ticket| catalog.invite(MANAGER, ticket)),
+        [DONE, DONE, Outcome::Refused(Refusal::Quota)]
+    );
+    assert_eq!(catalog.ask_catalog(TICKETS[0], Op::Enrol(public(NEWCOMER))), DONE);
+    let mut ring = Ring::with_project();
+    ring.share_with_lab(Right::Read);
+    assert_eq!(ring.import(catalog.fact(&Record::Membership(membership(NEWCOMER, true)))), DONE);
+    assert_eq!(ring.right_of(NEWCOMER), Some(Right::Read));
+}
+
+#[test]
+fn a_managers_invitation_is_bound_to_the_group_and_to_a_month_and_replaces_no_other() {
+    let mut catalog = Ring::with_lab();
+    assert_eq!(catalog.invite(MANAGER, TICKETS[0]), DONE);
+    let sound = catalog.invitation(MANAGER, TICKETS[1]);
+    let named = |name: &str| (Invitation { name: name.into(), ..sound.clone() }, INVALID);
+    let names = ["ada", "ada@other", "ada@other@lab", "@lab", "\u{430}da@lab"].map(named);
+    for (invitation, refusal) in names.into_iter().chain([
+        (Invitation { expires: sound.expires + Duration::from_secs(1), ..sound.clone() }, INVALID),
+        (Invitation { ticket: PublicKey([0; 32]), ..sound.clone() }, INVALID),
+        (Invitation { ticket: public(TICKETS[0]), ..sound.clone() }, DENIED),
+        (Invitation { inviter: None, ..sound.clone() }, DENIED),
+    ]) {
+        assert_eq!(catalog.ask_catalog(MANAGER, Op::Invite(invitation.into())), refusal);
+    }
+    assert_eq!(
+        [GUEST, MANAGER].map(|author| catalog.ask_catalog(author, Op::Invite(sound.clone().into()))),
+        [DENIED, DONE]
+    );
+}
+
+#[test]
+fn a_dismissed_or_revoked_manager_has_no_say_and_no_open_invitation() {
+    for change in [(2, lab(&[], 9)), (1, user(MANAGER, true))] {
+        let mut catalog = Ring::with_lab();
+        assert_eq!([catalog.invite(MANAGER, TICKETS[0]), catalog.publish(&[change])], [DONE; 2]);
+        assert_eq!(catalog.invite(MANAGER, TICKETS[1]), DENIED);
+        assert_eq!(catalog.ask_catalog(MANAGER, Op::SetMember(membership(GUEST, true))), DENIED);
+        assert_eq!(catalog.ask_catalog(TICKETS[0], Op::Enrol(public(NEWCOMER))), DENIED);
+    }
+}
+
+#[test]
+fn a_member_has_the_groups_right_until_removed_and_an_old_proof_does_not_bring_it_back() {
+    let (mut catalog, mut ring) = (Ring::with_lab(), Ring::with_project());
+    ring.share_with_lab(Right::Write);
+    let (joined, left) = (catalog.guest_in_lab(true), catalog.guest_in_lab(false));
+    for (fact, outcome) in [(&joined, saved(1)), (&left, DENIED), (&joined, DENIED)] {
+        assert_eq!(ring.import(fact.clone()), DONE);
+        assert_eq!(ring.run(GUEST, file("a"), save(Condition::Always, b"1")), outcome);
+    }
+    assert_eq!(ring.right_of(GUEST), None);
+}
+
+#[test]
+fn a_group_makes_nobody_an_owner_and_gives_a_revoked_member_nothing() {
+    let (mut catalog, mut ring) = (Ring::with_lab(), Ring::with_project());
+    ring.share_with_lab(Right::Own);
+    assert_eq!(ring.import(catalog.guest_in_lab(true)), DONE);
+    assert_eq!(ring.run(GUEST, file(""), Op::Share { grants: vec![(public(OWNER), None)] }), DENIED);
+    assert_eq!(ring.right_of(GUEST), Some(Right::Write));
+    assert_eq!(
+        [catalog.publish(&[(1, user(GUEST, true))]), ring.import(catalog.fact(&user(GUEST, true)))],
+        [DONE; 2]
+    );
+    assert_eq!(ring.right_of(GUEST), None);
+}
