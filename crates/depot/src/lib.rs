@@ -164,6 +164,7 @@ impl Machine for Depot {
                 self.intake.on_synced(ticket, out);
                 self.census.on_synced(ticket, out);
             }
+            Input::Computed(_) => {}
             Input::Gone(link) => self.intake.on_gone(link),
             Input::Message(..) | Input::Checkpointed(_) | Input::Prefetched(_) | Input::Signed(_) => {}
         }

@@ -4,7 +4,7 @@ use keel_proof::content::ChunkId;
 use keel_proof::{Blob, Hash, KeyRange, RingId, SecretKey, ServerId, Time};
 use keel_wire::Message;
 
-use crate::{Event, Lease, Lookup, Notice, Part, Peer, Snapshot};
+use crate::{Event, Job, Lease, Lookup, Notice, Part, Peer, Snapshot};
 
 #[derive(Clone)]
 pub enum Action {
@@ -24,6 +24,8 @@ pub enum Action {
     Prefetch(Ticket, Vec<Lookup>),
     /// Answered by `Signed`. A server makes one signature at a time.
     Sign(SecretKey, Hash),
+    /// Runs on a worker thread, and is answered by `Computed`.
+    Compute(Job),
     Notice(Notice),
 }
 

@@ -16,6 +16,7 @@ mod clock;
 mod event;
 pub mod flow;
 mod hedges;
+mod job;
 mod lease;
 mod prefetch;
 mod rare_event;
@@ -35,6 +36,7 @@ pub use action::{Action, Pinned, Ticket, Write};
 pub use clock::{Instant, Now};
 pub use event::{Event, Notice, Snapshot};
 pub use hedges::{HedgeTimer, Hedges};
+pub use job::{Job, JobOutput};
 pub use keel_wire::admin::Space;
 pub use lease::{Lease, Leases};
 pub use prefetch::{Lookup, Prefetcher};
@@ -76,6 +78,8 @@ pub enum Input {
     Prefetched(Ticket),
     /// Signatures come back in the order in which they were asked for.
     Signed(Signature),
+    /// Jobs finish in any order.
+    Computed(JobOutput),
 }
 
 /// Who is at the other end, as the link proved.

@@ -17,7 +17,7 @@
 //! `seat/intake` → `seat/propose` → `seat/execute` → `pbft/vote` → `seat/certify`
 //!
 //! In `seat/`, `catch_up` fetches what a member missed, and `rejoin` brings a member back after a restart or a lost
-//! disk. `membership`, `split` and `obey` change the ring itself.
+//! disk. `membership`, `split` and `obey` change the ring itself. `offload` has heavy blocks executed on worker threads.
 
 #![warn(clippy::disallowed_methods, clippy::iter_over_hash_type)]
 
@@ -41,3 +41,4 @@ mod veil;
 
 pub use primary::Primary;
 pub use record::{first_record, keys_in};
+pub use seat::OFFLOAD_WEIGHT;

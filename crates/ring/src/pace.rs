@@ -15,9 +15,11 @@ const PERIOD: Duration = Duration::from_millis(500);
 /// A ring with this many updates in a period would fill nearly every block. One with fewer counts in part.
 const BUSY: u32 = 100;
 
+pub(crate) const LEAST_BLOCK_SPACING: Duration = Duration::from_millis(3);
+
 /// For each busy ring, and the least and the most in all.
 const BLOCK_SPACING: [Duration; 3] =
-    [Duration::from_micros(1400), Duration::from_millis(3), Duration::from_millis(20)];
+    [Duration::from_micros(1400), LEAST_BLOCK_SPACING, Duration::from_millis(20)];
 const SYNC_SPACING: [Duration; 3] =
     [Duration::from_micros(600), Duration::from_millis(1), Duration::from_millis(5)];
 

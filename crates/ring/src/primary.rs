@@ -17,7 +17,7 @@ use crate::keyring::{Keyring, Seeds};
 use crate::pulse;
 use crate::record::Log;
 use crate::sealer::{Audience, Pledge, Sealer};
-use crate::seat::{Opens, Prefetching, Seat, check_order};
+use crate::seat::{Opens, Output, Prefetching, Seat, check_order};
 use crate::seats::Seats;
 use crate::step::{Shared, Step};
 
@@ -81,6 +81,12 @@ impl Primary {
             pins,
             doubts: Vec::new(),
         }
+    }
+
+    /// Blocks of this weight or more are executed on worker threads. The default is [`crate::OFFLOAD_WEIGHT`].
+    pub fn offloading_from(mut self, weight: usize) -> Self {
+        self.shared.offload_weight = weight;
+        self
     }
 
     /// Handles a message, once what it needs is in memory.
@@ -304,6 +310,12 @@ impl Machine for Primary {
                     self.on_sealed(now, pledge, seal, out);
                 }
                 self.cast_signed_ahead(now, out);
+            }
+            Input::Computed(output) => {
+                if let Some((ring, output)) = output.take::<(RingId, Output)>() {
+                    let step = &mut self.shared.step(now, out);
+                    self.seats.visit(ring, |seat| seat.on_computed(step, output));
+                }
             }
         }
         self.start_offshoots(now, out);

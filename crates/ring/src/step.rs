@@ -15,7 +15,7 @@ use crate::pace::Pace;
 use crate::pacemaker::{MeasuredDelay, Throughput};
 use crate::record::{Record, SeatRecord};
 use crate::sealer::Sealer;
-use crate::seat::Prefetching;
+use crate::seat::{OFFLOAD_WEIGHT, Prefetching};
 
 /// The delay to a server that our directory does not list yet.
 const UNKNOWN_DELAY: Duration = Duration::from_millis(60);
@@ -30,6 +30,7 @@ pub(crate) struct Step<'a> {
     pub liars: &'a mut BanList,
     pub pace: &'a mut Pace,
     pub prefetcher: &'a mut Prefetcher<Prefetching>,
+    pub offload_weight: usize,
     pub out: &'a mut Vec<Action>,
 }
 
@@ -43,6 +44,7 @@ pub(crate) struct Shared {
     liars: BanList,
     pub pace: Pace,
     pub prefetcher: Prefetcher<Prefetching>,
+    pub offload_weight: usize,
 }
 
 impl Shared {
@@ -56,6 +58,7 @@ impl Shared {
             liars: BanList::default(),
             pace: Pace::default(),
             prefetcher: Prefetcher::default(),
+            offload_weight: OFFLOAD_WEIGHT,
         }
     }
 
@@ -70,6 +73,7 @@ impl Shared {
             liars: &mut self.liars,
             pace: &mut self.pace,
             prefetcher: &mut self.prefetcher,
+            offload_weight: self.offload_weight,
             out,
         }
     }

@@ -15,6 +15,7 @@ mod monitor;
 mod process;
 mod server;
 mod signer;
+mod workers;
 mod world;
 
 pub use config::Config;

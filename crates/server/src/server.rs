@@ -23,6 +23,7 @@ use crate::process::{
     NETWORK_THREAD, raise_file_limit, refuse_huge_pages, report_panics, survive_file_size_limit,
 };
 use crate::signer::Signer;
+use crate::workers::Workers;
 use crate::world::World;
 use crate::{Config, Error, Folder, Metrics};
 
@@ -106,6 +107,7 @@ impl Server {
             clock: Clock::start(),
             admission: Admission::new(Arc::clone(&context.directory)).into(),
             signer: Signer::new(config.sign_time(), context.verifier.clone(), Arc::clone(&mailboxes))?,
+            workers: Workers::new(Arc::clone(&mailboxes)),
             mailboxes,
             network: Arc::clone(&network),
             store,

@@ -17,6 +17,7 @@ use crate::driver::Clock;
 use crate::mailbox::{Mailboxes, Payer};
 use crate::monitor::MONITOR;
 use crate::signer::Signer;
+use crate::workers::Workers;
 use crate::{Folder, Metrics, Observe};
 
 pub(crate) struct World {
@@ -28,6 +29,7 @@ pub(crate) struct World {
     pub network: Arc<Network>,
     pub store: Arc<Store>,
     pub signer: Signer,
+    pub workers: Workers,
     pub metrics: Arc<Metrics>,
     pub observe: Option<Observe>,
     pub monitor: mpsc::UnboundedSender<Message>,
@@ -56,6 +58,7 @@ impl World {
             Action::Checkpoint(ticket, snapshots) => self.store.checkpoint(part, ticket, snapshots),
             Action::Prefetch(ticket, lookups) => self.store.prefetch(part, ticket, lookups),
             Action::Sign(key, digest) => self.signer.sign(part, key, digest),
+            Action::Compute(job) => self.workers.run(part, job),
             Action::Notice(Notice::SteppedDown) => self.stepped_down.notify_one(),
             Action::Notice(Notice::Recognised { .. }) => {}
             Action::Notice(notice) => self.observe.iter().for_each(|observe| observe(&notice)),

@@ -38,6 +38,8 @@ pub struct Shape {
     pub links: Option<Capacity>,
     /// Without, servers work in no time. Clients always do.
     pub processors: Option<Processors>,
+    /// Blocks of this weight or more are executed on worker threads.
+    pub offload_weight: usize,
     pub sign_time: Duration,
     pub sync_time: Duration,
     /// The longest that a prefetch takes. Without, all of a disk is in memory. With, few nodes and chunks are.
@@ -59,6 +61,7 @@ impl Shape {
             round_trips_ms: None,
             links: None,
             processors: None,
+            offload_weight: keel_ring::OFFLOAD_WEIGHT,
             sign_time: Duration::ZERO,
             sync_time: Duration::from_millis(1),
             cold_disks: None,

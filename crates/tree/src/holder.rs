@@ -269,6 +269,7 @@ impl Machine for Holder {
             // Whatever else the client was waiting for times out within seconds.
             Input::Gone(link) => self.prefetches.cancel(Peer::Client(link)),
             Input::Message(..) | Input::Synced(_) | Input::Signed(_) => {}
+            Input::Computed(_) => {}
         }
     }
 

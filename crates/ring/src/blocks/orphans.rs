@@ -90,6 +90,13 @@ impl Orphans {
         }
     }
 
+    /// A child that would be ready if this parent were held.
+    pub fn take_child(&mut self, parent: Hash) -> Option<(Hash, Orphan)> {
+        let is_ready = |child: &Hash| self.by_hash[child].prefetch != Prefetch::UnderWay;
+        let child = children(&self.by_parent, parent).find(is_ready)?;
+        Some((child, self.remove(&child)?))
+    }
+
     /// Of the orphans that come next, up to this many blocks and entries, those whose prefetch has not begun.
     pub fn next_to_prefetch(&self, lookahead: usize) -> Vec<(Hash, Arc<Block>)> {
         let (mut next, mut seen, mut found) = (self.unblocked.clone(), 0, Vec::new());

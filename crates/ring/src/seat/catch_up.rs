@@ -230,8 +230,9 @@ impl Seat {
 
     fn first_missing(&self, height: Height, hash: Hash) -> Option<Hash> {
         let (height, hash) = self.orphans.first_absent((height, hash));
-        (height > self.chain.height() && self.chain.block(&hash).is_none() && !self.chain.holds(&hash))
-            .then_some(hash)
+        let is_here =
+            self.chain.block(&hash).is_some() || self.chain.holds(&hash) || self.is_executing(&hash);
+        (height > self.chain.height() && !is_here).then_some(hash)
     }
 
     /// The leader of a view that has just begun is being timed, and must not fail because others withhold its base.
@@ -384,6 +385,7 @@ impl Seat {
         let candidates = self.chain.take_candidates();
         self.catch_up.damaged = false;
         self.chain.jump_to(snapshot);
+        self.on_state_replaced();
         self.orphans.parent_is_held(snapshot.certificate.head.hash());
         for block in candidates {
             self.receive(block.head.hash(), self.parcel(step, &block), Origin::Vouched);

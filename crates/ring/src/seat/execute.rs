@@ -7,10 +7,10 @@ use std::sync::Arc;
 use keel_machine::{Action, Peer, Pinned, Write};
 use keel_proof::content::{ChunkId, Content};
 use keel_proof::{Blob, Block, Entry, Hash, Invalid};
-use keel_rules::{Error, Executed};
+use keel_rules::{ENTRY_WEIGHT, Error, Executed, Rules, weight};
 use keel_wire::ring::Parcel;
 
-use super::{Seat, rules};
+use super::{Output, Seat, rules};
 use crate::blocks::Tip;
 use crate::blocks::chain::Held;
 use crate::blocks::orphans::{Origin, Orphan};
@@ -24,6 +24,16 @@ const WORK_PER_POLL: usize = 32;
 /// Bounds the memory that a leader can fill with blocks that never become final, whether it proposes
 /// them or has them fetched.
 const TRUST_WEIGHT: usize = 128 * 1024 * 1024;
+
+/// A job takes no more blocks once it has this weight, since the vote on its first block waits for its last.
+const JOB_WEIGHT: usize = 256 * ENTRY_WEIGHT;
+
+pub(crate) struct Checked {
+    hash: Hash,
+    orphan: Orphan,
+    /// `None` if an ancestor failed.
+    result: Option<Result<Executed, Error>>,
+}
 
 impl Seat {
     pub(super) fn receive(&mut self, hash: Hash, parcel: Parcel, origin: Origin) {
@@ -41,34 +51,12 @@ impl Seat {
         }
         let mut work = 0;
         while work < WORK_PER_POLL
+            && self.job.is_none()
             && let Some((hash, orphan)) = self.next_to_execute(step)
         {
             work += 1 + orphan.parcel.block.batch.entries.len();
-            // A leader that has sent one invalid block could keep us busy with more.
-            if orphan.origin == Origin::Proposed && self.pacemaker.leader_has_cheated() {
-                continue;
-            }
-            let vouched = orphan.origin == Origin::Vouched;
-            if !vouched && self.chain.weight_on_trust(self.pbft.view()) > TRUST_WEIGHT {
-                continue;
-            }
-            let checked = self.execute(step, &orphan.parcel.block, vouched).map(|executed| {
-                executed.and_then(|executed| {
-                    check_contents(&orphan, &executed).map(|()| executed).map_err(Error::from)
-                })
-            });
-            match checked {
-                Some(Ok(executed)) => self.hold(step, hash, orphan.parcel, executed, vouched),
-                Some(Err(Error::Invalid(why)))
-                    if orphan.origin == Origin::Proposed
-                        && orphan.parcel.block.batch.view == self.pbft.view() =>
-                {
-                    self.pacemaker.on_invalid_proposal();
-                    step.blame(Peer::Server(self.pbft.leader()), why);
-                }
-                Some(Err(Error::Invalid(_))) => self.on_bad_block(step),
-                Some(Err(Error::Missing(_))) => self.on_damage(step),
-                None => {}
+            if let Some(rules) = self.rules_for_orphan(step, &hash, &orphan) {
+                self.check_chain_from(step, hash, orphan, rules);
             }
         }
     }
@@ -78,27 +66,74 @@ impl Seat {
         self.orphans.take_ready()
     }
 
-    /// `None` if the block cannot be executed here and now.
-    pub(super) fn execute(
-        &self,
-        step: &Step,
-        block: &Block,
-        vouched: bool,
-    ) -> Option<Result<Executed, Error>> {
-        let parent = self.chain.executed(&block.head.parent).filter(|_| !self.catch_up.is_damaged())?;
+    /// Checks a block. A worker also gets the block's waiting descendants, so that a member that is behind does
+    /// not lose two hand-overs between threads for each.
+    fn check_chain_from(&mut self, step: &mut Step, hash: Hash, first: Orphan, rules: Rules) {
+        let Some(parent) = self.chain.executed(&first.parcel.block.head.parent) else { return };
+        let parent = Executed::at(parent.head.clone(), parent.state.clone());
+        let (mut weight, mut last) = (weight_of(&first), hash);
+        let mut blocks = vec![(hash, first, rules)];
+        while (step.offload_weight..JOB_WEIGHT).contains(&weight)
+            && let Some((hash, child)) = self.orphans.take_child(last)
+        {
+            let Some(rules) = self.rules_for_orphan(step, &hash, &child) else {
+                self.orphans.insert(hash, child.parcel, child.origin, false);
+                break;
+            };
+            (weight, last) = (weight + weight_of(&child), hash);
+            blocks.push((hash, child, rules));
+        }
+        let hashes = blocks.iter().map(|(hash, ..)| *hash).collect();
+        self.compute(step, weight, hashes, move || Output::Checked(check_chain(parent, blocks)));
+    }
+
+    pub(super) fn on_checked(&mut self, step: &mut Step, checked: Checked) {
+        let block = &checked.orphan.parcel.block;
+        let (parent_is_held, view) = (self.chain.holds(&block.head.parent), block.batch.view);
+        if self.rules_for(step, block).is_none() || self.chain.holds(&checked.hash) {
+            return;
+        }
+        let origin = checked.orphan.origin;
+        match checked.result {
+            Some(Ok(executed)) if parent_is_held => {
+                self.hold(step, checked.hash, checked.orphan.parcel, executed, origin == Origin::Vouched);
+            }
+            Some(Err(Error::Invalid(why))) if origin == Origin::Proposed && view == self.pbft.view() => {
+                self.pacemaker.on_invalid_proposal();
+                step.blame(Peer::Server(self.pbft.leader()), why);
+            }
+            Some(Err(Error::Invalid(_))) => self.on_bad_block(step),
+            // The nodes of a state that we have dropped may rightly be gone.
+            Some(Err(Error::Missing(_))) if parent_is_held => self.on_damage(step),
+            _ => self.put_back(checked),
+        }
+    }
+
+    /// Makes a block an orphan again.
+    pub(super) fn put_back(&mut self, Checked { hash, orphan, .. }: Checked) {
+        self.receive(hash, orphan.parcel, orphan.origin);
+    }
+
+    /// `None` if the orphan is not worth executing, or cannot be executed now.
+    fn rules_for_orphan(&self, step: &Step, hash: &Hash, orphan: &Orphan) -> Option<Rules> {
+        // A leader that has sent one invalid block could keep us busy with more.
+        let is_from_a_cheat = orphan.origin == Origin::Proposed && self.pacemaker.leader_has_cheated();
+        let is_beyond_trust =
+            orphan.origin != Origin::Vouched && self.chain.weight_on_trust(self.pbft.view()) > TRUST_WEIGHT;
+        if is_from_a_cheat || is_beyond_trust || self.chain.holds(hash) {
+            return None;
+        }
+        self.rules_for(step, &orphan.parcel.block)
+    }
+
+    /// The rules of the block's epoch. `None` if the block cannot be executed here and now.
+    pub(super) fn rules_for(&self, step: &Step, Block { head, .. }: &Block) -> Option<Rules> {
         // An epoch that a recovery ended has no handover to stop its chain from growing.
-        let end =
-            self.lineage.since(block.head.epoch).first().map(|succession| succession.last_head().height);
-        let committee = self
-            .lineage
-            .committee_at(block.head.epoch)
-            .filter(|_| end.is_none_or(|end| block.head.height <= end))?;
-        let rules = rules(step, committee);
-        Some(if vouched {
-            rules.replay(&parent.head, &parent.state, block)
-        } else {
-            rules.check(&parent.head, &parent.state, block)
-        })
+        let end = self.lineage.since(head.epoch).first().map(|succession| succession.last_head().height);
+        if self.catch_up.is_damaged() || end.is_some_and(|end| head.height > end) {
+            return None;
+        }
+        Some(rules(step, self.lineage.committee_at(head.epoch)?))
     }
 
     /// Logs an executed block with its content, and acts on whatever was waiting for it.
@@ -160,6 +195,32 @@ pub(super) fn pin(step: &mut Step, block: &Block, executed: &Executed) {
     if !chunks.is_empty() {
         step.out.push(Action::Write(Write::Pin(block.head.ring, block.head.time, Pinned::Chunks(chunks))));
     }
+}
+
+fn weight_of(orphan: &Orphan) -> usize {
+    ENTRY_WEIGHT + orphan.parcel.block.batch.entries.iter().map(weight).sum::<usize>()
+}
+
+/// Each block is the child of the one before it.
+fn check_chain(parent: Executed, blocks: Vec<(Hash, Orphan, Rules)>) -> Vec<Checked> {
+    let mut parent = Some(parent);
+    let check_next = |(hash, orphan, rules)| {
+        let result = parent.take().map(|parent| check(&rules, &parent, &orphan));
+        if let Some(Ok(executed)) = &result {
+            parent = Some(Executed::at(executed.head.clone(), executed.state.clone()));
+        }
+        Checked { hash, orphan, result }
+    };
+    blocks.into_iter().map(check_next).collect()
+}
+
+fn check(rules: &Rules, Executed { head, state, .. }: &Executed, orphan: &Orphan) -> Result<Executed, Error> {
+    let executed = match orphan.origin {
+        Origin::Vouched => rules.replay(head, state, &orphan.parcel.block)?,
+        Origin::Proposed | Origin::Fetched => rules.check(head, state, &orphan.parcel.block)?,
+    };
+    check_contents(orphan, &executed)?;
+    Ok(executed)
 }
 
 fn check_contents(orphan: &Orphan, executed: &Executed) -> Result<(), Invalid> {

@@ -144,6 +144,7 @@ impl Seat {
         self.membership =
             Membership { left: true, stopping: self.membership.stopping, ..Membership::default() };
         self.chain = Chain::new(genesis(step, &self.lineage));
+        self.on_state_replaced();
         (self.orphans, self.catch_up) = (Orphans::default(), CatchUp::default());
         self.pbft.on_blocks_deleted();
         // Every server goes on holding the catalog, as its tree follows it.

@@ -12,6 +12,7 @@ mod forward;
 mod intake;
 mod membership;
 mod obey;
+mod offload;
 mod prefetch;
 mod propose;
 mod rejoin;
@@ -30,6 +31,9 @@ use keel_wire::{Message, Tag};
 use self::catch_up::CatchUp;
 use self::membership::Membership;
 pub(crate) use self::obey::{Opens, check_order};
+pub use self::offload::OFFLOAD_WEIGHT;
+pub(crate) use self::offload::Output;
+use self::offload::RunningJob;
 pub(crate) use self::prefetch::Prefetching;
 use self::propose::Lead;
 use self::rejoin::Rejoin;
@@ -56,6 +60,7 @@ pub(crate) struct Seat {
     lead: Option<Lead>,
     chain: Chain,
     orphans: Orphans,
+    job: Option<RunningJob>,
     pool: Pool,
     waiters: Waiters,
     catch_up: CatchUp,
@@ -86,6 +91,7 @@ impl Seat {
             chain: Chain::new(genesis),
             lineage,
             orphans: Orphans::default(),
+            job: None,
             pool: Pool::default(),
             waiters: Waiters::default(),
             catch_up: CatchUp::default(),
@@ -209,7 +215,7 @@ impl Seat {
     }
 
     fn has_blocks_to_execute(&self) -> bool {
-        self.orphans.any_ready()
+        self.job.is_none() && self.orphans.any_ready()
     }
 
     /// `stalled` says that this server itself has just been unable to run.

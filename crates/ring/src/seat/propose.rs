@@ -6,13 +6,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use keel_machine::Instant;
+use keel_proof::limits::BATCH_BYTES;
 use keel_proof::map::MissingNode;
-use keel_proof::{Blob, Height, Time, View};
-use keel_rules::{Draft, ENTRY_WEIGHT, Error};
-use keel_wire::ring::{Parcel, ToMember};
+use keel_proof::{Blob, Epoch, Height, RequestKey, Time, View};
+use keel_rules::{Draft, Error, Executed};
+use keel_wire::ring::{Parcel, ToMember, Update};
 
-use super::Seat;
+use super::{Output, Seat};
 use crate::blocks::Tip;
+use crate::pace::LEAST_BLOCK_SPACING;
 use crate::pacemaker::HEARTBEAT;
 use crate::pbft::PIPELINE_DEPTH;
 use crate::pool::window::{self, Path, Window};
@@ -21,8 +23,8 @@ use crate::step::Step;
 /// The spacing of empty blocks while the pipeline is late. They make up for any votes that were lost.
 const LATE_SPACING: Duration = Duration::from_millis(100);
 
-/// Keeps one ring's block from holding up this server's other rings for long.
-const BLOCK_WEIGHT: usize = 128 * ENTRY_WEIGHT;
+/// Saves of this weight never reach a batch's limits. A full block is followed after the least spacing.
+const BLOCK_WEIGHT: usize = BATCH_BYTES / 8 * 7;
 
 /// A leader says that it is busy for this long after it last had a backlog.
 const BUSY_FOR: Duration = Duration::from_millis(300);
@@ -45,6 +47,26 @@ pub(super) struct Lead {
 struct Weights {
     all: usize,
     heavy: usize,
+}
+
+/// A block that has been executed, and is yet to be proposed.
+pub(crate) struct Drafted {
+    epoch: Epoch,
+    view: View,
+    parent: Tip,
+    /// All that were taken from the queue for it.
+    requests: Vec<RequestKey>,
+    weight: Weights,
+    result: Result<Filled, MissingNode>,
+}
+
+struct Filled {
+    parcel: Parcel,
+    executed: Executed,
+    /// These have expired, or are in an earlier block.
+    invalid: Vec<RequestKey>,
+    /// These came after the batch had closed.
+    left_over: Vec<RequestKey>,
 }
 
 impl Seat {
@@ -79,7 +101,7 @@ impl Seat {
     }
 
     pub(super) fn next_proposal(&self) -> Option<Instant> {
-        let lead = self.lead.as_ref()?;
+        let lead = self.lead.as_ref().filter(|_| self.job.is_none())?;
         let parent = &self.chain.executed(&lead.tip.hash)?.head;
         let epoch_is_ending = parent.handover.is_some() && parent.epoch == self.pbft.committee().epoch;
         if epoch_is_ending || lead.window.blocks() as u64 >= PIPELINE_DEPTH || self.catch_up.is_damaged() {
@@ -99,8 +121,8 @@ impl Seat {
         if self.next_proposal().is_some_and(|due| due <= step.instant()) {
             if !self.may_vote(step) {
                 self.lead = None;
-            } else if self.propose_block(step).is_err() {
-                self.on_damage(step);
+            } else {
+                self.draft_block(step);
             }
         }
         if let Some(lead) = &mut self.lead
@@ -110,37 +132,31 @@ impl Seat {
         }
     }
 
-    fn propose_block(&mut self, step: &mut Step) -> Result<(), MissingNode> {
-        let view = self.pbft.view();
+    fn draft_block(&mut self, step: &mut Step) {
+        let (rules, view, time) = (self.rules(step), self.pbft.view(), step.now.time);
         let lead = self.lead.as_ref().expect("only a leader proposes");
-        let (tip, room) = (lead.tip, Weights { all: lead.window.room(), heavy: lead.heavy_window.room() });
-        let parent = self.chain.executed(&tip.hash).expect("a leader holds its tip");
-        let mut draft =
-            self.rules(step).draft(&parent.head, &parent.state, view, step.now.time.max(parent.head.time));
-        let (contents, weight) = self.fill(&mut draft, room)?;
-        let (block, executed) = draft.finish()?;
-        let tip = Tip::from(&block.head);
-        let parcel = Parcel { block: Arc::new(block), contents };
-        self.broadcast(step, ToMember::Propose { view, parcel: parcel.clone() });
+        let (parent, room) = (lead.tip, Weights { all: lead.window.room(), heavy: lead.heavy_window.room() });
+        let (updates, weight) = self.take_updates(room);
         if let Some(lead) = &mut self.lead {
-            lead.tip = tip;
             lead.last_proposal = Some(step.instant());
-            lead.next_heartbeat = step.instant() + until_heartbeat(step.now.time);
-            lead.spacing = step.pace.block_spacing();
-            lead.window.on_proposed(step.instant(), tip.height, weight.all);
-            lead.heavy_window.on_proposed(step.instant(), tip.height, weight.heavy);
+            lead.next_heartbeat = step.instant() + until_heartbeat(time);
+            lead.spacing =
+                if weight.all < BLOCK_WEIGHT { step.pace.block_spacing() } else { LEAST_BLOCK_SPACING };
         }
-        self.pbft.note_proposal(tip);
-        self.hold(step, tip.hash, parcel, executed, false);
-        Ok(())
+        let base = self.chain.executed(&parent.hash).expect("a leader holds its tip");
+        let (draft, epoch) = (rules.draft(&base.head, &base.state, view, time), rules.committee.epoch);
+        self.compute(step, weight.all, Vec::new(), move || {
+            let requests = updates.iter().map(|(request, _)| *request).collect();
+            let result = fill(draft, updates);
+            Output::Drafted(Box::new(Drafted { epoch, view, parent, requests, weight, result }))
+        });
     }
 
-    /// Executes waiting requests into the draft, and returns their content and weight. Those that a member
-    /// is timing us on need no room in flight, since there are few of them.
-    fn fill(&mut self, draft: &mut Draft, room: Weights) -> Result<(Vec<Blob>, Weights), MissingNode> {
-        let (mut contents, mut weight) = (Vec::new(), Weights::default());
-        while !draft.is_closed()
-            && weight.all < BLOCK_WEIGHT
+    /// Takes a block's requests from the queue. Those that a member is timing us on need no room in flight, since
+    /// there are few of them.
+    fn take_updates(&mut self, room: Weights) -> (Vec<(RequestKey, Update)>, Weights) {
+        let (mut updates, mut weight) = (Vec::new(), Weights::default());
+        while weight.all < BLOCK_WEIGHT
             && (weight.all < room.all || self.pool.any_urgent())
             && let Some(request) = self.pool.dequeue(weight.heavy < room.heavy)
         {
@@ -149,16 +165,70 @@ impl Seat {
             if self.pool.is_heavy(&pending.account) {
                 weight.heavy += pending.weight;
             }
-            match draft.push(pending.update.entry.clone()) {
-                Ok(outcome) if outcome.is_applied() => contents.push(pending.update.content.clone()),
-                Ok(_) => contents.push(Blob::default()),
-                // It has expired, or is in an earlier block. If it still matters, it will be sent again.
-                Err(Error::Invalid(_)) => self.pool.remove(&request),
-                Err(Error::Missing(missing)) => return Err(missing),
+            updates.push((request, pending.update.clone()));
+        }
+        (updates, weight)
+    }
+
+    /// Proposes the block, if we still lead the view that it was drafted for.
+    pub(super) fn on_drafted(&mut self, step: &mut Step, drafted: Drafted) {
+        let Drafted { epoch, view, parent, .. } = drafted;
+        let is_same_view = (epoch, view) == (self.pbft.committee().epoch, self.pbft.view());
+        let extends_tip =
+            self.lead.as_ref().is_some_and(|lead| lead.tip == parent) && self.chain.holds(&parent.hash);
+        if !(is_same_view && extends_tip && self.may_vote(step)) {
+            return self.discard_draft(&drafted);
+        }
+        let Ok(Filled { parcel, executed, invalid, left_over }) = drafted.result else {
+            return self.on_damage(step);
+        };
+        // An invalid request that still matters will be sent again.
+        invalid.iter().for_each(|request| self.pool.remove(request));
+        self.requeue(&left_over);
+        let tip = Tip::from(&parcel.block.head);
+        self.broadcast(step, ToMember::Propose { view, parcel: parcel.clone() });
+        if let Some(lead) = &mut self.lead {
+            lead.tip = tip;
+            lead.window.on_proposed(step.instant(), tip.height, drafted.weight.all);
+            lead.heavy_window.on_proposed(step.instant(), tip.height, drafted.weight.heavy);
+        }
+        self.pbft.note_proposal(tip);
+        self.hold(step, tip.hash, parcel, executed, false);
+    }
+
+    /// A member that does not lead has no queue. It gives its whole pool to the next leader.
+    pub(super) fn discard_draft(&mut self, drafted: &Drafted) {
+        if self.lead.is_some() {
+            self.requeue(&drafted.requests);
+        }
+    }
+
+    fn requeue(&mut self, requests: &[RequestKey]) {
+        for request in requests {
+            if self.pool.get(request).is_some() {
+                self.pool.enqueue(*request);
             }
         }
-        Ok((contents, weight))
     }
+}
+
+/// Executes the updates into the draft, and ends it.
+fn fill(mut draft: Draft, updates: Vec<(RequestKey, Update)>) -> Result<Filled, MissingNode> {
+    let (mut contents, mut invalid, mut left_over) = (Vec::new(), Vec::new(), Vec::new());
+    for (request, Update { entry, content }) in updates {
+        if draft.is_closed() {
+            left_over.push(request);
+            continue;
+        }
+        match draft.push(entry) {
+            Ok(outcome) if outcome.is_applied() => contents.push(content),
+            Ok(_) => contents.push(Blob::default()),
+            Err(Error::Invalid(_)) => invalid.push(request),
+            Err(Error::Missing(missing)) => return Err(missing),
+        }
+    }
+    let (block, executed) = draft.finish()?;
+    Ok(Filled { parcel: Parcel { block: Arc::new(block), contents }, executed, invalid, left_over })
 }
 
 /// Heartbeats fall on the clock's whole seconds, so that those of many rings share syncs, signatures and packets.

@@ -154,7 +154,9 @@ impl Seat {
         let hash = block.head.hash();
         if block.head.height > self.chain.height()
             && !self.chain.holds(&hash)
-            && let Some(Ok(executed)) = self.execute(step, &block, true)
+            && let Some((rules, parent)) =
+                self.rules_for(step, &block).zip(self.chain.executed(&block.head.parent))
+            && let Ok(executed) = rules.replay(&parent.head, &parent.state, &block)
             && saved_inline(&block, &executed).all(|(_, chunk, _)| step.context.disk.keeps(&chunk))
         {
             pin(step, &block, &executed);

@@ -4,6 +4,7 @@
 mod epochs;
 mod forks;
 mod hostile;
+mod offload;
 mod peers;
 mod rejoin;
 mod stage;

@@ -4,8 +4,10 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use keel_machine::Snapshot;
 use keel_proof::map::MemoryNodes;
 use keel_proof::{Administrators, Block, Claim, Directory, Entry, Epoch, Founding, Hash, Head, Member, Op};
+use keel_proof::{Certificate, Lineage};
 use keel_proof::{Command, Mandate, OfferedKey, Order, Seating, SiteId, Sitter, Time, Verifier, View};
 use keel_proof::{Phase, Quorum, Request, RingId, RingPlan, Role, Seal, SecretKey, Server, ServerId, Site};
 use keel_rules::{Executed, Rules};
@@ -120,6 +122,17 @@ impl Peers {
         let head = block.head.clone();
         self.built.insert(head.hash(), (Some(Arc::new(block)), executed));
         head
+    }
+
+    /// A built block's state, as a copy from the others.
+    pub fn snapshot(&self, head: &Head) -> Snapshot {
+        let Rules { committee, verifier, .. } = &self.rules;
+        let certificate = Certificate(self.quorum(&[0, 1, 2], Phase::Commit, 0, head));
+        Snapshot {
+            lineage: Lineage::new(Arc::clone(committee)),
+            certificate: verifier.certificate(committee, certificate).unwrap(),
+            state: self.built[&head.hash()].1.state.clone(),
+        }
     }
 
     pub fn parcel(&self, head: &Hash) -> Option<Parcel> {

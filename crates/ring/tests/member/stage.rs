@@ -9,7 +9,7 @@ use keel_machine::admission::Admission;
 use keel_machine::{
     Action, Context, Disk, Event, Input, Instant, Kept, Link, Machine, Notice, Now, Peer, RareEvent,
 };
-use keel_machine::{Recovered, Ticket, Write};
+use keel_machine::{Job, Recovered, Ticket, Write};
 use keel_proof::content::ChunkId;
 use keel_proof::map::{MemoryNodes, NodeSource};
 use keel_proof::{Attestation, Blob, Entry, Epoch, Hash, Head, Height, Mandate, Op, Phase, RingId};
@@ -39,6 +39,9 @@ pub struct Stage {
     /// While set, no sync ends, and no fetch is answered.
     pub disk_is_stuck: bool,
     pub blocks_are_withheld: bool,
+    /// While set, no job runs.
+    pub workers_are_stuck: bool,
+    jobs: Vec<Job>,
     /// What the others' pulses say that they have made final, if not just what the member has.
     pub claimed_height: Option<Height>,
     pub all_say_busy: bool,
@@ -108,6 +111,8 @@ impl Stage {
             actions: Vec::new(),
             disk_is_stuck: false,
             blocks_are_withheld: false,
+            workers_are_stuck: false,
+            jobs: Vec::new(),
             claimed_height: None,
             all_say_busy: false,
             sync: None,
@@ -161,6 +166,14 @@ impl Stage {
         }
     }
 
+    pub fn free_the_workers(&mut self) {
+        self.workers_are_stuck = false;
+        for job in std::mem::take(&mut self.jobs) {
+            self.handle(Input::Computed(job.run()));
+        }
+        self.run_for(STEP);
+    }
+
     pub fn others(&self) -> Vec<u32> {
         (0..MEMBERS).filter(|server| *server != self.me).collect()
     }
@@ -200,6 +213,8 @@ impl Stage {
         match action {
             Action::Write(Write::Record(record)) => self.log.push(record.clone()),
             Action::Sync(ticket) => self.sync = Some(*ticket),
+            Action::Compute(job) if self.workers_are_stuck => self.jobs.push(job.clone()),
+            Action::Compute(job) => return Some(Input::Computed(job.run())),
             Action::Sign(key, root) => return Some(Input::Signed(key.sign(root))),
             Action::Send(to, Message::Ring(ToRing::Member { message: ToMember::Fetch { head, .. }, .. })) => {
                 let parcel = self.peers.parcel(head).filter(|_| !self.blocks_are_withheld)?;

@@ -50,7 +50,13 @@ pub fn storm(seed: u64, faults: Faults, detail: Detail) -> Report {
     report.verdict = without_panic(|| {
         let mut dice = Dice::new(seed);
         let cold_disks = seed.is_multiple_of(3).then(|| Duration::from_millis(1 + seed % 20));
-        let mut sim = Sim::new(dice.within(0..u64::MAX), Shape { cold_disks, ..shape(&mut dice) }, detail);
+        // Few of a storm's blocks are heavy, so in a quarter of storms the workers get them all.
+        let offload_weight = if seed % 4 == 1 { 0 } else { keel_ring::OFFLOAD_WEIGHT };
+        let mut sim = Sim::new(
+            dice.within(0..u64::MAX),
+            Shape { cold_disks, offload_weight, ..shape(&mut dice) },
+            detail,
+        );
         limit_history(&mut sim, &mut Dice::new(!seed));
         rage(&mut sim, faults, &mut dice);
         let calm = sim.check().and_then(|()| calm::recover(&mut sim)).and_then(|recovery| {

@@ -8,7 +8,7 @@ use keel_adversary::Adversary;
 use keel_depot::Depot;
 use keel_machine::admission::{Admission, Refusal};
 use keel_machine::{Action, Context, Input, Instant, Machine, Notice, Now, Part, Peer};
-use keel_proof::Role;
+use keel_proof::{Role, Work};
 use keel_ring::Primary;
 use keel_store::Job;
 use keel_tree::Holder;
@@ -77,7 +77,9 @@ impl Process {
         let mut machines: Vec<(Part, Box<dyn Machine>)> =
             vec![(Part::Tree, Box::new(Holder::new(context.clone(), &recovered, now)))];
         if context.directory.servers[&context.me].role == Role::Primary {
-            machines.push((Part::Ring, Box::new(Primary::new(context.clone(), &recovered, now))));
+            let primary =
+                Primary::new(context.clone(), &recovered, now).offloading_from(shape.offload_weight);
+            machines.push((Part::Ring, Box::new(primary)));
             machines.push((Part::Depot, Box::new(Depot::new(context.clone(), now, shape.periods))));
         }
         out.extend(machines.iter().map(|(part, _)| Effect::Later(Duration::ZERO, Task::Poll(*part))));
@@ -257,6 +259,15 @@ impl Process {
                         self.signer_free.max(now.instant) + (self.context.sign_time + POLL_TIME);
                     let signed = Task::Input(part, Input::Signed(self.context.verifier.sign(&key, &digest)));
                     out.push(Effect::Later(self.signer_free.since(now.instant), signed));
+                }
+                Action::Compute(job) => {
+                    let mut output = None;
+                    let work = Work::of(|| output = Some(job.run()));
+                    let time = match self.processors {
+                        Some(processors) => processors.time_for(work),
+                        None => self.dice.millis(0..2) * self.dice.pick(&[1, 1, 1, 4]),
+                    };
+                    out.extend(output.map(|it| Effect::Later(time, Task::Input(part, Input::Computed(it)))));
                 }
                 Action::Tell(part, ref event) => {
                     out.push(Effect::Later(self.mail_time, Task::Input(part, Input::Event(event.clone()))));

@@ -31,7 +31,7 @@ pub struct Processors {
 }
 
 impl Processors {
-    pub(super) fn time_for(self, work: Work) -> Duration {
+    pub(crate) fn time_for(self, work: Work) -> Duration {
         Duration::from_nanos(nanoseconds(work)) * self.slowdown
     }
 

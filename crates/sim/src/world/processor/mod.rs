@@ -1,7 +1,7 @@
 //! Processors that take time. A server's work waits for the thread that does it, in the order of the real server.
 //!
 //! The network's threads read for each account in turn, and check users' signatures ahead. Each part's thread takes
-//! a run of inputs from its mailbox, and is then polled. Every thread has a core to itself. A mailbox has no bound,
+//! a run of inputs from its mailbox, and is then polled. A job takes a worker. Every thread has a core to itself. A mailbox has no bound,
 //! so a backlog stands here that would really stand in the sender's outbox.
 
 mod costs;

@@ -1,0 +1,90 @@
+//! Heavy blocks are executed on worker threads, and anything may happen meanwhile.
+
+use keel_machine::{Action, Event, Input};
+use keel_proof::Phase::{Commit, Prepare};
+use keel_proof::{Head, View};
+use keel_ring::OFFLOAD_WEIGHT;
+use keel_rules::ENTRY_WEIGHT;
+use keel_wire::ring::ToMember;
+
+use crate::peers::futile;
+use crate::stage::{MOMENT, Stage};
+
+const HEAVY_ENTRIES: usize = OFFLOAD_WEIGHT / ENTRY_WEIGHT;
+
+fn heavy_child(stage: &mut Stage, parent: &Head) -> Head {
+    stage.block_of(parent, 0, vec![futile(); HEAVY_ENTRIES])
+}
+
+fn jobs(stage: &Stage) -> usize {
+    stage.actions.iter().filter(|action| matches!(action, Action::Compute(_))).count()
+}
+
+#[test]
+fn a_member_votes_while_a_block_is_executed_and_does_not_fetch_that_block() {
+    let mut stage = Stage::new(3);
+    let [a] = stage.chain(0);
+    let b = heavy_child(&mut stage, &a);
+    stage.workers_are_stuck = true;
+    [&a, &b].into_iter().for_each(|head| stage.propose(0, head));
+    [Prepare, Commit].into_iter().for_each(|phase| stage.votes(&[0, 1], phase, 0, &a));
+    assert_eq!((stage.final_head(), stage.prepared(0, &b)), (Some(a), false));
+    assert!(!stage.said().any(|message| matches!(message, ToMember::Fetch { .. })));
+    stage.free_the_workers();
+    assert!(stage.prepared(0, &b));
+}
+
+#[test]
+fn the_blocks_that_wait_for_a_job_share_the_next_job() {
+    let mut stage = Stage::new(3);
+    let (mut tip, mut heads) = (stage.peers.genesis.clone(), Vec::new());
+    stage.workers_are_stuck = true;
+    for _ in 0..4 {
+        tip = heavy_child(&mut stage, &tip);
+        stage.propose(0, &tip);
+        heads.push(tip.clone());
+    }
+    stage.free_the_workers();
+    assert!(heads.iter().all(|head| stage.prepared(0, head)));
+    assert_eq!(jobs(&stage), 2);
+}
+
+#[test]
+fn a_block_is_executed_again_if_its_parents_state_is_replaced_meanwhile() {
+    let mut stage = Stage::new(3);
+    let [a] = stage.chain(0);
+    let b = heavy_child(&mut stage, &a);
+    stage.workers_are_stuck = true;
+    [&a, &b].into_iter().for_each(|head| stage.propose(0, head));
+    stage.handle(Input::Event(Event::Copied(stage.peers.snapshot(&a))));
+    stage.free_the_workers();
+    assert_eq!((jobs(&stage), stage.prepared(0, &b)), (2, true));
+}
+
+#[test]
+fn a_block_that_was_drafted_in_an_earlier_view_is_not_proposed_and_its_requests_are_kept() {
+    let mut stage = Stage::new(0);
+    stage.workers_are_stuck = true;
+    let entries =
+        Vec::from_iter((0..2 * HEAVY_ENTRIES).map(|_| stage.peers.entry(1, stage.now.time, futile())));
+    entries.iter().for_each(|entry| stage.submit(entry.clone()));
+    stage.run_for(MOMENT);
+    assert_eq!(jobs(&stage), 1);
+
+    // The same member leads view 4, on the block that the draft extends.
+    let proposals = |stage: &Stage| {
+        Vec::from_iter(stage.said().filter_map(|message| match message {
+            ToMember::Propose { view, parcel } => Some((*view, parcel.block.clone())),
+            _ => None,
+        }))
+    };
+    let earlier = proposals(&stage);
+    let lock = stage.lock(0, &earlier.last().unwrap().1.head);
+    stage.complain(&[1, 2, 3], 4);
+    [1, 2].into_iter().for_each(|by| stage.hear(by, stage.peers.view_change(by, 4, lock.clone())));
+    stage.free_the_workers();
+    stage.run_for(MOMENT);
+    let all = proposals(&stage);
+    assert!(all[earlier.len()..].iter().all(|(view, block)| *view == View(4) && block.batch.view == View(4)));
+    assert!(entries.iter().all(|entry| all.iter().any(|(_, block)| block.batch.entries.contains(entry))));
+}

@@ -1,0 +1,42 @@
+//! The threads that run the machines' [jobs](Job). Each starts with its first job, so a quiet server has none.
+
+use std::num::NonZero;
+use std::sync::{Arc, OnceLock, mpsc};
+use std::thread;
+
+use keel_machine::{Input, Job, Part};
+
+use crate::mailbox::Mailboxes;
+
+/// The ring part's own thread is full before it can feed more workers than this.
+const MOST_THREADS: usize = 8;
+
+pub(crate) struct Workers {
+    /// No queue grows long, since a ring has one job at a time.
+    queues: Vec<OnceLock<mpsc::Sender<(Part, Job)>>>,
+    mailboxes: Arc<Mailboxes>,
+}
+
+impl Workers {
+    pub fn new(mailboxes: Arc<Mailboxes>) -> Self {
+        let threads = thread::available_parallelism().map_or(1, NonZero::get).min(MOST_THREADS);
+        Self { queues: (0..threads).map(|_| OnceLock::new()).collect(), mailboxes }
+    }
+
+    pub fn run(&self, part: Part, job: Job) {
+        let queue = &self.queues[(job.affinity % self.queues.len() as u64) as usize];
+        // A worker ends only by a panic, which stops the server.
+        _ = queue.get_or_init(|| self.start_thread()).send((part, job));
+    }
+
+    fn start_thread(&self) -> mpsc::Sender<(Part, Job)> {
+        let ((queue, jobs), mailboxes) = (mpsc::channel::<(Part, Job)>(), Arc::clone(&self.mailboxes));
+        let run_all = move || {
+            for (part, job) in jobs {
+                mailboxes.tell(part, Input::Computed(job.run()));
+            }
+        };
+        thread::Builder::new().name("worker".into()).spawn(run_all).expect("a thread starts");
+        queue
+    }
+}
