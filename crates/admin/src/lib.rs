@@ -8,6 +8,7 @@
 pub mod status;
 pub mod words;
 
+pub mod balance;
 mod cap;
 mod exhibit;
 mod line;

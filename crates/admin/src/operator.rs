@@ -58,8 +58,7 @@ impl<L: Line> Operator<L> {
 
     pub(crate) fn mandate(&self, order: Order) -> Result<Mandate, Error> {
         let Directory { cluster, founding, rotations, .. } = &*self.directory;
-        let mandate =
-            Mandate { charter: founding.charter(), rotations: rotations.values().cloned().collect(), order };
+        let mandate = Mandate::new(founding.charter(), rotations.values().cloned().collect(), order);
         self.verifier
             .mandate(*cluster, self.directory.appointment(), &mandate)
             .map_err(|why| Error::Signing(why.to_string()))?;

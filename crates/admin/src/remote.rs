@@ -37,6 +37,14 @@ impl Operator<Remote> {
         Self::new(user.client().directory(), Remote { user, links: Mutex::default(), calls: Arc::default() })
     }
 
+    /// Goes on with the directory that the user's client has now.
+    pub(crate) fn take_directory_of_client(&mut self) {
+        let new = self.line.user.client().directory();
+        let links = self.line.links.get_mut().expect("no holder panics");
+        links.retain(|server, _| new.servers.get(server) == self.directory.servers.get(server));
+        self.directory = new;
+    }
+
     pub fn user(&self) -> &User {
         &self.line.user
     }

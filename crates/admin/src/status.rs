@@ -3,17 +3,25 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use keel_client::Recency;
 use keel_proof::{RingId, Role, Server, ServerId, Time};
 use keel_wire::admin::{Activity, Doubt, Holdings};
 use serde::Serialize;
 
-use crate::{Operator, Progress, Remote, RingSurvey, STOPPED_AFTER, Stage, Stoppage, Survey, Watched, words};
+use crate::{Operator, Progress, Remote, RingSurvey, STOPPED_AFTER, Stage, Stoppage, Survey, Watched};
+use crate::{balance, words};
 
 /// A disk that is fuller than this has no room to take over a lost server's seats.
 pub const FULL_PERCENT: u64 = 85;
 
 /// A ring certifies a head every second.
 const STALE: Duration = Duration::from_secs(10);
+
+/// For how long a decision of the catalog's is shown after it was made.
+const LATELY: Duration = Duration::from_secs(600);
+
+/// The status must not wait long for a catalog that has stopped.
+const CATALOG_PATIENCE: Duration = Duration::from_secs(2);
 
 type AllHoldings = BTreeMap<ServerId, (Holdings, Duration)>;
 
@@ -111,6 +119,35 @@ impl Status {
         findings.sort_by_key(|finding| std::cmp::Reverse(finding.severity));
         let verdict = findings.first().map_or(Severity::Fine, |finding| finding.severity);
         Self { cluster: directory.founding.name.clone(), verdict, rings, servers, findings }
+    }
+
+    /// Adds what automatic balancing is doing, and what it has decided lately. It adds nothing if there is no policy.
+    pub async fn with_balancing(mut self, operator: &Operator<Remote>) -> Self {
+        let directory = operator.directory();
+        let Some(policy) = &directory.policy else { return self };
+        let (severity, text) = match directory.policy_in_force() {
+            None => (
+                Severity::Degraded,
+                "balancing has stopped, since the administrators have changed; run `keel admin balance set`",
+            ),
+            Some(_) if policy.paused => {
+                (Severity::Fine, "balancing is paused; `keel admin balance resume` goes on")
+            }
+            Some(_) => (Severity::Fine, "balancing is on; see `keel admin balance show`"),
+        };
+        self.findings.push(Finding { severity, verified: true, text: text.into(), rings: Vec::new() });
+        let (user, now) = (operator.user().with_patience(CATALOG_PATIENCE), keel_net::now());
+        for decision in
+            balance::decisions(&user, Recency::NEVER_BACKWARD).await.unwrap_or_default().iter().rev()
+        {
+            if decision.status == keel_proof::balance::Status::Open || now.since(decision.time) <= LATELY {
+                let (text, rings) =
+                    (words::decision(directory, decision), vec![decision.change.ring().to_string()]);
+                self.findings.push(Finding { severity: Severity::Fine, verified: true, text, rings });
+            }
+        }
+        self.findings.sort_by_key(|finding| std::cmp::Reverse(finding.severity));
+        Self { verdict: self.verdict.max(severity), ..self }
     }
 }
 
@@ -269,8 +306,14 @@ impl Judge<'_> {
             self.find(Severity::Degraded, true, Some(ring), text.into());
         }
         if ring != RingId::CATALOG && announced.is_some_and(|it| !it.servers().eq(committee.servers())) {
-            let text = "the catalog does not know its members yet; run `keel admin announce`";
-            self.find(Severity::Degraded, true, Some(ring), text.into());
+            let (severity, text) = match directory.policy_in_force() {
+                Some(_) => (Severity::Fine, "the catalog is about to be told of its new members"),
+                None => (
+                    Severity::Degraded,
+                    "the catalog does not know its members yet; run `keel admin announce`",
+                ),
+            };
+            self.find(severity, true, Some(ring), text.into());
         }
     }
 }

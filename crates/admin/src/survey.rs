@@ -44,6 +44,7 @@ pub struct Seat {
     pub activity: Activity,
     pub stocktaking: Option<Stocktaking>,
     pub updates: u64,
+    pub unheard: Vec<ServerId>,
 }
 
 impl<L: Line> Operator<L> {
@@ -268,6 +269,7 @@ impl Seat {
             activity: report.activity,
             stocktaking: report.stocktaking,
             updates: report.updates,
+            unheard: report.unheard.clone(),
         }
     }
 }

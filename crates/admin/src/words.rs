@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use keel_proof::balance::{Change, Decision, Policy, Reason, Status};
 use keel_proof::{Ballot, Claim, Directory, Evidence, RingId};
 use keel_wire::admin::Space;
 
@@ -43,6 +44,51 @@ pub fn stage(progress: &Progress) -> String {
         Stage::Fenced => "is fenced".into(),
         Stage::Voting => "votes, and has all content".into(),
     }
+}
+
+/// All that a policy allows, since an administrator signs on the strength of this.
+pub fn policy(directory: &Directory, Policy { paused, limits, except, .. }: &Policy) -> String {
+    let dead = limits.replace_after().map_or("never replace a silent primary".into(), |wait| {
+        format!("replace a primary that is silent for {}, at another site if need be", span(wait))
+    });
+    let except = match directory.server_names(except.iter().copied()) {
+        names if names.is_empty() => names,
+        names => format!("; give no seat to {names}"),
+    };
+    format!(
+        "{}: measure every {}; split a ring above {} updates a second or {}, up to {} rings; \
+         move seats within their sites, in {} rings at once, and then not for {}; {dead}{except}",
+        if *paused { "pause balancing, which would" } else { "balance automatically" },
+        span(limits.period()),
+        limits.ring_updates_per_s,
+        size(limits.ring_bytes),
+        limits.most_rings,
+        limits.at_once,
+        span(limits.rest()),
+    )
+}
+
+pub fn decision(directory: &Directory, Decision { change, reason, load, status, .. }: &Decision) -> String {
+    let what = match change {
+        Change::Split(_) => "split".into(),
+        Change::Seat(seating) => format!(
+            "move from {} to {}",
+            directory.server_names(seating.leavers()),
+            directory.server_names(seating.joiners().map(|joiner| joiner.server))
+        ),
+    };
+    let why = match reason {
+        Reason::TooBusy => format!("it took {} updates a second", load.updates_per_s),
+        Reason::TooLarge => format!("it held {}", size(load.bytes)),
+        Reason::UnevenLoad => "the load was uneven".into(),
+        Reason::DeadServer => "a member was silent for too long".into(),
+    };
+    let status = match status {
+        Status::Open => "under way",
+        Status::Done => "done",
+        Status::Abandoned => "abandoned",
+    };
+    format!("{what}, because {why}: {status}")
 }
 
 fn span(time: Duration) -> String {

@@ -43,6 +43,8 @@ pub enum Attack {
     CostlyBlocks,
     /// Says "busy" to everyone.
     FalseBusy,
+    /// Tells automatic balancing that every ring is overloaded, and that every honest primary is dead.
+    FalseLoad,
     /// Answers clients promptly, and feeds other servers this late.
     SlowFeed { delay: Duration },
     /// Does all else promptly, and passes uploads on to other members this late.

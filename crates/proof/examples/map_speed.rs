@@ -105,6 +105,7 @@ impl Ring {
             batch: Hash::default(),
             root: self.state.root(),
             handover: None,
+            updates: 0,
         };
         let statement = ring.statement(Claim::Vote(Phase::Commit, head.ballot(View(0))));
         let votes = (0..3).map(|n| (member(n).server, Seal::alone(&key(n), &statement))).collect();

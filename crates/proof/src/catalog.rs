@@ -3,6 +3,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use crate::balance::{Decision, Policy};
 use crate::group::{Group, Inviter, Membership};
 use crate::limits::ENTRY_BYTES;
 use crate::removal::Removal;
@@ -19,6 +20,9 @@ pub const USERS: &str = "users/";
 pub const GROUPS: &str = "groups/";
 
 pub const MEMBERSHIPS: &str = "members/";
+
+/// The latest [`Decision`] about each ring is under this prefix.
+pub const DECISIONS: &str = "balance/decisions/";
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Record {
@@ -41,6 +45,10 @@ pub enum Record {
     Removal(Removal),
     Group(Group),
     Membership(Membership),
+    Policy(Policy),
+    /// The catalog's own copy of the order that published the policy, for mandates to show. It is kept encoded.
+    PolicyOrder(Blob),
+    Decision(Decision),
 }
 
 /// The newest epoch of a ring that the catalog has been shown. Whoever knows it believes no earlier one.
@@ -167,6 +175,9 @@ impl Record {
             Self::Announcement(announcement) => announcement_key(announcement.committee.ring),
             Self::Rotation { generation, .. } => rotation_key(*generation),
             Self::Invitation(invitation) => invitation_key(&invitation.ticket),
+            Self::Policy(_) => policy_key(),
+            Self::PolicyOrder(_) => policy_order_key(),
+            Self::Decision(decision) => decision_key(decision.change.ring()),
             Self::Removal(removal) => removal_key(removal.project),
             Self::Ring(plan) => ring_key(plan.ring),
             Self::User(user) => user_key(&user.key),
@@ -191,6 +202,18 @@ pub fn administrators_key() -> Key {
 
 pub fn rotation_key(generation: u64) -> Key {
     key(format!("{LAYOUT}rotations/{generation}"))
+}
+
+pub fn policy_key() -> Key {
+    key(format!("{LAYOUT}policy"))
+}
+
+pub fn policy_order_key() -> Key {
+    key("balance/order".into())
+}
+
+pub fn decision_key(ring: RingId) -> Key {
+    key(format!("{DECISIONS}{ring}"))
 }
 
 pub fn ring_key(ring: RingId) -> Key {

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use crate::balance::Policy;
 use crate::catalog::{Announcement, Record, in_runs};
 use crate::{Administrators, ClusterId, Committee, Document, Founding, Hash, Invalid, Key, Lineage, Order};
 use crate::{Epoch, Op, Placement, RingId, Role, Server, ServerId, Site, SiteId, Succession, Verifier};
@@ -28,6 +29,8 @@ pub struct Directory {
     pub departed: BTreeSet<ServerId>,
     /// The orders that appointed new administrators, by generation.
     pub rotations: BTreeMap<u64, Order>,
+    /// For automatic balancing.
+    pub policy: Option<Policy>,
     amendments: BTreeMap<Key, Record>,
     /// Each is worked out when it is first needed, and then serves all who share this directory.
     placements: BTreeMap<SiteId, OnceLock<Placement>>,
@@ -74,6 +77,7 @@ impl Directory {
             announcements: BTreeMap::new(),
             departed: BTreeSet::new(),
             rotations: BTreeMap::new(),
+            policy: None,
             amendments: BTreeMap::new(),
         };
         directory.rings.values().try_for_each(|committee| committee.check_shape())?;
@@ -102,6 +106,8 @@ impl Directory {
                 }
                 self.announcements.insert(new.committee.ring, new);
             }
+            Record::Policy(policy) => self.policy = Some(policy),
+            Record::PolicyOrder(_) | Record::Decision(_) => return,
             Record::Rotation { generation, order } => {
                 self.rotations.extend(borsh::from_slice(&order).ok().map(|order| (generation, order)));
             }
@@ -119,6 +125,11 @@ impl Directory {
     /// What each ring's [`Committee::appointment`] should be.
     pub fn appointment(&self) -> Option<Hash> {
         self.rotations.values().last().map(Order::digest)
+    }
+
+    /// A policy lapses with the administrators who signed it.
+    pub fn policy_in_force(&self) -> Option<&Policy> {
+        self.policy.as_ref().filter(|policy| policy.catalog.appointment == self.appointment())
     }
 
     pub fn roster(&self) -> Roster {

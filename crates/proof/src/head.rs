@@ -20,6 +20,8 @@ pub struct Head {
     pub root: Hash,
     /// Set on the last head of an epoch: the [`Head::digest_of_successors`] of what follows it.
     pub handover: Option<Hash>,
+    /// How many updates of files the ring has applied, those before a split included. Two certificates give its load.
+    pub updates: u64,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -5,6 +5,7 @@
 
 #![warn(clippy::disallowed_methods, clippy::iter_over_hash_type)]
 
+pub mod balance;
 pub mod call;
 pub mod catalog;
 pub mod content;

@@ -8,9 +8,11 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use crate::balance::DecisionProof;
 use crate::catalog::Record;
 use crate::{
-    Administrators, ClusterId, Command, Hash, Invalid, Order, Seating, Verified, Verifier, VersionNumber,
+    Administrators, ClusterId, Command, Hash, Head, Invalid, Order, Seating, Verified, Verifier,
+    VersionNumber,
 };
 
 /// The founding document, with all but the administrators reduced to a hash.
@@ -26,6 +28,8 @@ pub struct Mandate {
     /// The orders that published new administrators, oldest first.
     pub rotations: Vec<Order>,
     pub order: Order,
+    /// If the order is a policy: what the catalog decided under it. That command is then the one to obey.
+    pub decision: Option<Box<DecisionProof>>,
 }
 
 impl Charter {
@@ -35,8 +39,21 @@ impl Charter {
 }
 
 impl Mandate {
+    pub fn new(charter: Charter, rotations: Vec<Order>, order: Order) -> Self {
+        Self { charter, rotations, order, decision: None }
+    }
+
+    pub fn command(&self) -> &Command {
+        self.decision.as_ref().map_or(&self.order.command, |decision| &decision.command)
+    }
+
+    /// The catalog's head that proves the decision, if the catalog decided this.
+    pub fn catalog_head(&self) -> Option<&Head> {
+        self.decision.as_ref().map(|decision| &decision.answer.certificate.head)
+    }
+
     pub fn seating(&self) -> Option<&Seating> {
-        if let Command::Seat(seating) = &self.order.command { Some(seating) } else { None }
+        if let Command::Seat(seating) = self.command() { Some(seating) } else { None }
     }
 }
 
@@ -62,7 +79,11 @@ impl Verifier {
         }
         let signers =
             self.rotations(cluster, &mandate.charter.administrators, appointment, &mandate.rotations)?;
-        self.order(cluster, &signers, &mandate.order)
+        let command = self.order(cluster, &signers, &mandate.order)?;
+        match &mandate.decision {
+            Some(decision) => self.decision(command, decision),
+            None => Ok(command),
+        }
     }
 
     /// The administrators that these changes lead to, from the founders and by way of `appointment`.

@@ -8,6 +8,7 @@ use std::str::FromStr;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use crate::balance::Observation;
 use crate::call::{Action, Call, Effect};
 use crate::catalog::{Fact, Invitation};
 use crate::content::Content;
@@ -118,6 +119,8 @@ pub enum Op {
     SetMember(Membership),
     /// Carries the administrators' order that sets the project's cap. Anyone may.
     SetCap(Box<Mandate>),
+    /// A member of the catalog reports, under its identity key, how it found the rings and the primaries.
+    Observe(Box<Observation>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -125,12 +125,12 @@ mod tests {
             (kind, encode(&record).len())
         });
         let pinned = [
-            ("block", 223),
+            ("block", 231),
             ("promise", 29),
-            ("quorum", 224),
-            ("succession", 230),
+            ("quorum", 232),
+            ("succession", 238),
             ("evidence", 266),
-            ("joining", 92),
+            ("joining", 93),
         ];
         assert_eq!(Vec::from_iter(kinds), pinned);
     }

@@ -4,6 +4,7 @@
 
 use std::collections::BTreeSet;
 
+use keel_proof::balance::Policy;
 use keel_proof::catalog::{Announcement, Invitation, Record, User};
 use keel_proof::catalog::{
     administrators_key, announcement_key, group_key, invitation_key, ring_key, user_key,
@@ -81,7 +82,9 @@ impl Execution {
         let rotation = rotation
             .map(|(replaces, _)| Record::Rotation { generation: replaces.0, order: encode(order).into() });
         require(rotation.as_ref().is_none_or(fits), Refusal::Invalid)?;
-        let mut records = records.iter().map(|(_, record)| record).chain(&rotation);
+        let policy = Policy::published_by(&order.command).map(|_| Record::PolicyOrder(encode(order).into()));
+        require(policy.as_ref().is_none_or(fits), Refusal::Invalid)?;
+        let mut records = records.iter().map(|(_, record)| record).chain(&rotation).chain(&policy);
         records.try_for_each(|record| self.publish(id, request, record))
     }
 
@@ -185,7 +188,9 @@ impl Execution {
             Record::Invitation(invitation) => !invitation.ticket.is_weak(),
             Record::Group(group) => group.check().is_ok(),
             Record::Membership(membership) => self.record(&group_key(&membership.group))?.is_some(),
+            Record::Policy(policy) => policy.limits.check().is_ok() && policy.catalog.ring == RingId::CATALOG,
             // The catalog writes these itself.
+            Record::PolicyOrder(_) | Record::Decision(_) => false,
             Record::Announcement(_) | Record::Rotation { .. } | Record::Removal(_) => false,
             // A ring's founders are the root of its lineage, so they are never replaced.
             Record::Ring(plan) => self.is_sound(plan) && !self.has_ring(plan.ring)?,

@@ -38,6 +38,8 @@ pub(crate) struct Execution {
     pub(crate) released: u64,
     parent: Head,
     outcomes: Vec<(RequestKey, Outcome)>,
+    /// How many of this batch's entries have changed a file.
+    updates: u64,
     bytes: usize,
     weight: usize,
 }
@@ -64,6 +66,11 @@ impl From<MissingNode> for Stop {
 
 pub(crate) fn require(holds: bool, otherwise: Refusal) -> Step {
     if holds { Ok(()) } else { Err(otherwise.into()) }
+}
+
+/// Only a user with the right to write can have such an operation applied, so no server can inflate their count.
+fn is_file_update(op: &Op) -> bool {
+    matches!(op, Op::Save { .. } | Op::Delete { .. } | Op::Call(_) | Op::Move(_))
 }
 
 pub(crate) fn is_new_second(before: Time, now: Time) -> bool {
@@ -113,6 +120,7 @@ impl Execution {
             released: 0,
             parent: parent.clone(),
             outcomes: Vec::new(),
+            updates: 0,
             bytes: 0,
             weight: 0,
         })
@@ -142,6 +150,7 @@ impl Execution {
         };
         self.state.set_outcome(&key, outcome)?;
         self.outcomes.push((key, outcome));
+        self.updates += u64::from(is_file_update(&request.op) && outcome.is_applied());
         self.weight += weight(entry);
         self.bytes +=
             encoded_size(entry) + request.inline_content().map_or(0, |content| content.size as usize);
@@ -196,6 +205,7 @@ impl Execution {
             Op::NextKeys(keys) => self.note_next_keys(request, keys)?,
             Op::Appoint(rotations) => self.appoint(rotations)?,
             Op::Join { mandate, epoch, voting } => self.join(request, mandate, *epoch, voting)?,
+            Op::Observe(observation) => self.observe(id, request, observation)?,
             Op::Split(mandate) => self.split(request, mandate)?,
         }
         Ok(Outcome::Saved(Default::default()))
@@ -252,6 +262,7 @@ impl Execution {
             batch: batch.hash(),
             root: state.root(),
             handover: (!self.successors.is_empty()).then(|| Head::digest_of_successors(&self.successors)),
+            updates: self.parent.updates.saturating_add(self.updates),
         };
         Ok(Executed { head, state, outcomes: self.outcomes, successors: self.successors, split: self.split })
     }

@@ -32,10 +32,7 @@ impl Execution {
         offer: &OfferedKey,
     ) -> Step {
         let current = &*self.rules.committee;
-        self.rules
-            .verifier
-            .mandate(current.cluster, current.appointment, mandate)
-            .map_err(|_| Refusal::Denied)?;
+        self.command_in(mandate)?;
         let seating = mandate.seating().ok_or(Refusal::Invalid)?;
         let joiner = seating.joiners().find(|joiner| joiner.identity == request.author);
         let joiner = joiner.ok_or(Refusal::Denied)?.voting_with(self.possessed_key(request, offer)?);
@@ -60,7 +57,7 @@ impl Execution {
         let mut views = (0..next.members.len() as u64).map(|ahead| View(self.view.0.saturating_add(ahead)));
         next.first_view = views.find(|view| next.leader(*view) == leader).unwrap_or(self.view);
         self.successors.push(next);
-        Ok(())
+        self.note_obeyed(mandate)
     }
 
     /// `None` unless it is a member already, or has lately asked to be.

@@ -8,6 +8,7 @@
 
 mod admit;
 mod appoint;
+pub mod balance;
 mod calls;
 mod cap;
 mod catalog;
@@ -18,6 +19,7 @@ mod files;
 mod groups;
 mod import;
 mod join;
+mod mandate;
 mod moves;
 mod rekey;
 mod removal;
@@ -111,6 +113,7 @@ impl Rules {
             batch: Batch::default().hash(),
             root: state.root(),
             handover: None,
+            updates: 0,
         };
         Executed::at(head, state)
     }

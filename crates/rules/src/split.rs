@@ -15,12 +15,7 @@ impl Execution {
     pub(crate) fn split(&mut self, request: &Request, mandate: &Mandate) -> Step {
         let current = &*self.rules.committee;
         require(current.members.iter().any(|member| member.identity == request.author), Refusal::Denied)?;
-        let command = self
-            .rules
-            .verifier
-            .mandate(current.cluster, current.appointment, mandate)
-            .map_err(|_| Refusal::Denied)?;
-        let Command::Split(split) = command.into_inner() else { return Err(Refusal::Invalid.into()) };
+        let Command::Split(split) = self.command_in(mandate)? else { return Err(Refusal::Invalid.into()) };
         require(current.ring != RingId::CATALOG, Refusal::Invalid)?;
         require(split.applies_to(current, self.time), Refusal::Outdated)?;
         let at = match &split.at {

@@ -3,6 +3,7 @@
 //! A message's path: a network thread admits it, checks its signatures (`intake`) and queues it (`mailbox`); the
 //! part's thread hands it to the machine (`driver`), and carries out what the machine asks (`world`).
 
+mod balancing;
 mod config;
 mod driver;
 mod error;

@@ -14,6 +14,7 @@ use tokio::runtime::{self, Runtime};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::time::{sleep, timeout};
 
+use crate::balancing::Balancing;
 use crate::driver::{Clock, Driver};
 use crate::intake::Intake;
 use crate::mailbox::Mailboxes;
@@ -115,6 +116,7 @@ impl Server {
             observe: hooks.observe,
             monitor,
             stepped_down: Arc::default(),
+            balancing: Balancing::new(context.identity.clone(), me.site, Arc::clone(&context.directory)),
         });
         for (part, driver) in drivers(&world, &config, &context, &recovered, hooks.wrap.as_ref()) {
             match me.role {

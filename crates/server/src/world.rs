@@ -6,13 +6,14 @@ use std::time::Duration;
 use keel_machine::admission::Admission;
 use keel_machine::{Action, Event, Input, Notice, Part, Peer, RareEvent};
 use keel_net::{Frame, Network};
-use keel_proof::ServerId;
+use keel_proof::{RingId, ServerId};
 use keel_store::Store;
 use keel_wire::ring::ToRing;
 use keel_wire::{Lane, Message};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, mpsc};
 
+use crate::balancing::Balancing;
 use crate::driver::Clock;
 use crate::mailbox::{Mailboxes, Payer};
 use crate::monitor::MONITOR;
@@ -34,6 +35,7 @@ pub(crate) struct World {
     pub observe: Option<Observe>,
     pub monitor: mpsc::UnboundedSender<Message>,
     pub stepped_down: Arc<Notify>,
+    pub balancing: Balancing,
 }
 
 impl World {
@@ -50,6 +52,7 @@ impl World {
                         tracing::error!("{error}; after a restart, this server may not know its peers");
                     }
                     self.network.set_directory(Arc::clone(directory));
+                    self.balancing.set_directory(Arc::clone(directory));
                 }
                 self.mailboxes.tell(to, Input::Event(event));
             }
@@ -61,7 +64,12 @@ impl World {
             Action::Compute(job) => self.workers.run(part, job),
             Action::Notice(Notice::SteppedDown) => self.stepped_down.notify_one(),
             Action::Notice(Notice::Recognised { .. }) => {}
-            Action::Notice(notice) => self.observe.iter().for_each(|observe| observe(&notice)),
+            Action::Notice(notice) => {
+                if matches!(notice, Notice::FirstVote(RingId::CATALOG, _)) {
+                    self.balancing.start();
+                }
+                self.observe.iter().for_each(|observe| observe(&notice));
+            }
         }
     }
 

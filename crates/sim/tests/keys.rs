@@ -120,7 +120,7 @@ fn takes_over(sim: &mut Sim, signer: u32, rotations: &[Order]) -> bool {
     let next = Committee { recovered_from: Some(last.hash()), ..sim.committee(RING).successor(View(0)) };
     let command = Command::Recover { last: Box::new(last), next: Box::new(next) };
     let order = Order::new(sim.directory.cluster, command).signed_by(&key("administrator", signer));
-    let mandate = Mandate { charter: sim.directory.founding.charter(), rotations: rotations.to_vec(), order };
+    let mandate = Mandate::new(sim.directory.founding.charter(), rotations.to_vec(), order);
     let successions = vec![Succession::Recovery(Box::new(mandate))];
     submit(sim, CATALOG, Op::Announce { ring: RING, successions }) == DONE
 }

@@ -165,7 +165,7 @@ mod tests {
     fn the_bytes_of_a_checkpoint() {
         let certificate =
             Certificate::deserialize_reader(&mut io::Read::chain(&[1][..], io::repeat(0))).unwrap();
-        let pinned = [&[0, 0, 0, 0, 1][..], &[0; 213]].concat();
+        let pinned = [&[0, 0, 0, 0, 1][..], &[0; 221]].concat();
         assert_eq!(keel_proof::encode(&Checkpoint { successions: Vec::new(), certificate }), pinned);
     }
 }

@@ -56,6 +56,8 @@ pub struct SeatReport {
     pub stocktaking: Option<Stocktaking>,
     /// How many requests it has seen certified since it started.
     pub updates: u64,
+    /// The other members from which it has had no pulse lately.
+    pub unheard: Vec<ServerId>,
 }
 
 /// What a member found when it last went through a ring's versions.

@@ -2,6 +2,7 @@
 
 mod costly_blocks;
 mod equivocate;
+mod false_load;
 mod held;
 mod lie;
 mod mutate;
@@ -24,6 +25,7 @@ pub(crate) fn tactic(attack: Attack) -> Box<dyn Tactic> {
         Attack::Censor => Box::<withhold::Censor>::default(),
         Attack::Starve => Box::new(withhold::Starve),
         Attack::FalseBusy => Box::new(withhold::FalseBusy),
+        Attack::FalseLoad => Box::<false_load::FalseLoad>::default(),
         Attack::SlowFeed { delay } => Box::new(withhold::Slow::new(Part::Tree, delay)),
         Attack::SlowRelay { delay } => Box::new(withhold::Slow::new(Part::Depot, delay)),
         Attack::SlowLeader { delay } => Box::new(slow_leader::SlowLeader::new(delay)),

@@ -141,7 +141,7 @@ impl Ring {
             Committee { epoch: old.epoch.next(), recovered_from: Some(last.hash()), ..(**old).clone() };
         let order = Order::new(old.cluster, Command::Recover { last, next: Box::new(next) });
         let (charter, order) = (self.directory.founding.charter(), order.signed_by(&secret("admin", 0)));
-        let recovery = Succession::Recovery(Box::new(Mandate { charter, rotations: Vec::new(), order }));
+        let recovery = Succession::Recovery(Box::new(Mandate::new(charter, Vec::new(), order)));
         self.lineage.extend(&Verifier::default(), &[recovery]).unwrap();
     }
 
@@ -154,7 +154,7 @@ impl Ring {
         self.apply(
             &secret("identity", 10),
             "",
-            Op::Split(Box::new(Mandate { charter, rotations: Vec::new(), order })),
+            Op::Split(Box::new(Mandate::new(charter, Vec::new(), order))),
         );
         Self { lineage: self.lineage.offshoots(epoch).next().unwrap(), ..self.fork() }
     }

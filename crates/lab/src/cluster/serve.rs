@@ -187,6 +187,7 @@ fn attack(fault: &Binding) -> Attack {
         FaultKind::Starve => Attack::Starve,
         FaultKind::CostlyBlocks => Attack::CostlyBlocks,
         FaultKind::FalseBusy => Attack::FalseBusy,
+        FaultKind::FalseLoad => Attack::FalseLoad,
         FaultKind::SlowFeed => Attack::SlowFeed { delay: delay.unwrap_or(SLOW_FEED) },
         FaultKind::SlowRelay => Attack::SlowRelay { delay: delay.unwrap_or(SLOW_FEED) },
         kind => unreachable!("{kind} is no attack"),

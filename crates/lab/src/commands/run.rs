@@ -12,9 +12,9 @@ use super::{ClusterArgs, MachineArgs, as_user, owner_profile, until_signal};
 use crate::clock::{Clock, SECOND, micros, seconds, unix_us};
 use crate::cluster::Cluster;
 use crate::folder::RunFolder;
-use crate::formats::run_info::RunInfo;
+use crate::formats::run_info::{Balancing, RunInfo};
 use crate::formats::workload::FaultKind;
-use crate::load::{Load, audit, flood, preload, roll_call, saved};
+use crate::load::{Load, audit, balancing, flood, preload, roll_call, saved};
 use crate::plan::{Plan, Setup, Sharing, Wan};
 use crate::{check, cores, report, wan};
 
@@ -175,6 +175,11 @@ async fn conduct(
     cluster.account(&findings.lies, &mut so_far);
     so_far.write(folder.root())?;
 
+    match balancing::outcome(plan, clock).await {
+        Ok(outcome) => info.balancing = outcome,
+        Err(error) => info.remarks.push(format!("{error:#}")),
+    }
+    info.remarks.extend(info.balancing.as_ref().map(Balancing::remark));
     let folders = [folder.root().to_owned()];
     let saved = spawn_blocking(move || saved::read(plan, &folders)).await??;
     let audited = audit::run(plan, folder, saved, clock).await?;
@@ -196,6 +201,7 @@ async fn prepare(plan: &'static Plan, folder: &RunFolder, cluster: &mut Cluster)
     let (took, replaced) = (began.elapsed().as_secs_f64(), cluster.leaders_replaced());
     let course = format!("{took:.1} s, with {replaced} leaders replaced");
     preloaded.with_context(|| format!("the preload failed after {course}"))?;
+    balancing::sign_policy(plan).await?;
     owner_profile(plan, folder, plan.setup.hosts[plan.setup.me].site)?;
     eprintln!("started and preloaded in {course}");
     if let Some(start) = plan.setup.start_unix_us.filter(|_| plan.has_old_disks()) {

@@ -45,10 +45,39 @@ pub struct RunInfo {
     pub spread: Vec<Spread>,
     /// Halves of `spread`, which [`RunInfo::read_all`] joins.
     pub probes: Vec<Probe>,
+    /// If the workload has a `[balance]` table.
+    pub balancing: Option<Balancing>,
     /// What else the reader should know, such as a recovery before the audit.
     pub remarks: Vec<String>,
     /// Why the run proves nothing. The report adds faults that met no server, and attacks that never acted.
     pub void: Vec<String>,
+}
+
+/// What automatic balancing did, up to the audit.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Balancing {
+    /// Whether the catalog had stopped deciding by then, with no seat left on a dead server.
+    pub is_settled: bool,
+    pub decided: Vec<Decided>,
+    pub rings: Vec<FinalRing>,
+}
+
+/// One decision of the catalog's.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Decided {
+    pub at_us: i64,
+    /// When the catalog learnt that it was done, or abandoned it.
+    pub ended_us: Option<i64>,
+    pub ring: String,
+    pub what: String,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FinalRing {
+    pub ring: String,
+    pub members: Vec<String>,
+    /// How many of the members say that they vote.
+    pub voting: usize,
 }
 
 /// A bare round trip between two sites, during the run.
@@ -145,6 +174,21 @@ pub struct Spread {
     pub after_us: Option<i64>,
 }
 
+impl Balancing {
+    pub fn remark(&self) -> String {
+        let splits = self.rings.iter().filter(|ring| ring.ring.contains('-')).count();
+        let whole = self.rings.iter().filter(|ring| ring.voting == ring.members.len()).count();
+        let last = self.decided.iter().filter_map(|decided| decided.ended_us).max();
+        format!(
+            "balancing {}: {} decisions{}, and {splits} new rings; all members vote in {whole} of {} rings (see run.json)",
+            if self.is_settled { "settled" } else { "DID NOT SETTLE" },
+            self.decided.len(),
+            last.map_or(String::new(), |us| format!(", the last of which ended at {:.1} s", us as f64 / 1e6)),
+            self.rings.len()
+        )
+    }
+}
+
 impl Shaping {
     /// Says so, if the links were worse than the workload asked for.
     pub fn fell_behind(&self) -> Option<String> {
@@ -187,6 +231,7 @@ impl RunInfo {
     }
 
     fn with(mut self, other: Self) -> Self {
+        self.balancing = self.balancing.or(other.balancing);
         self.echoes.extend(other.echoes);
         self.leader_changes.extend(other.leader_changes);
         self.content_sent.extend(other.content_sent);

@@ -6,6 +6,7 @@
 
 mod actor;
 pub mod audit;
+pub mod balancing;
 pub mod content;
 pub mod flood;
 mod lab;

@@ -1,5 +1,6 @@
 //! The lab's commands, with real server processes at four sites.
 
+mod balancing;
 mod bench;
 mod floods;
 

@@ -4,6 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::State;
 use super::schema::{self, Note, OUTCOMES, Part, REVOKED, RING, section};
+use crate::catalog::Record;
 use crate::map::{Editor, MissingNode};
 use crate::{Key, Outcome, ProjectId, PublicKey, RequestKey, Right, Takeover, Time, Version, encode};
 
@@ -101,6 +102,11 @@ impl Changes {
 
     pub fn revoke(&mut self, user: &PublicKey) -> Result<(), MissingNode> {
         self.map.insert(REVOKED, &user.0, &())
+    }
+
+    /// [`State::layout`], as it was before this batch.
+    pub fn layout(&self) -> Result<Vec<Record>, MissingNode> {
+        self.before().layout()
     }
 
     pub fn note<T: BorshDeserialize>(&self, note: Note) -> Result<Option<T>, MissingNode> {

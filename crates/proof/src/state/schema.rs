@@ -70,6 +70,12 @@ pub enum Note {
     NextKeys(ServerId),
     /// The enrolled user who founded a project.
     Founder(ProjectId),
+    /// In the catalog: a member's latest observation, and its time.
+    Observation(ServerId),
+    /// In the catalog: what the balancer remembers between observations.
+    Balancer,
+    /// The time of the catalog's head that proved the last decision that the ring obeyed.
+    LastDecision,
 }
 
 pub(super) fn section(project: ProjectId, part: Part) -> [u8; 18] {
@@ -158,6 +164,9 @@ mod tests {
             Released,
             NextKeys(ServerId(9)),
             Founder(ProjectId(9)),
+            Observation(ServerId(9)),
+            Balancer,
+            LastDecision,
         ] {
             let pinned = match note {
                 Catalog => vec![0],
@@ -167,6 +176,9 @@ mod tests {
                 Released => vec![4],
                 NextKeys(_) => vec![5, 9, 0, 0, 0],
                 Founder(_) => [&[6, 9][..], &[0; 15]].concat(),
+                Observation(_) => vec![7, 9, 0, 0, 0],
+                Balancer => vec![8],
+                LastDecision => vec![9],
             };
             assert_eq!(crate::encode(&note), pinned);
         }

@@ -33,6 +33,7 @@ pub fn head(committee: &Committee) -> Head {
         batch: Hash([2; 32]),
         root: Hash([3; 32]),
         handover: None,
+        updates: 0,
     }
 }
 

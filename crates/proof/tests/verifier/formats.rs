@@ -25,9 +25,10 @@ fn head_bytes() {
     let head = head(&committee(1));
     assert_bytes(
         &encode(&head),
-        "07*32 01 00*7  00*12 01000000 00*4  00*12 02000000 00*4  00*8 05 00*7 01*32 e803 00*6 02*32 03*32 00",
+        "07*32 01 00*7  00*12 01000000 00*4  00*12 02000000 00*4  00*8 05 00*7 01*32 e803 00*6 02*32 03*32 00
+         00*8",
     );
-    assert_bytes(&head.hash().0, "aeaed9a8a420de3fbec290cb27423dbaf91100e5ff8ce41b92728bd6767abb22");
+    assert_bytes(&head.hash().0, "2c1c5ecd13e27c3d1491ccaccf2ecf53434003e37eff1b7e4f7eb05758df4c17");
 }
 
 #[test]

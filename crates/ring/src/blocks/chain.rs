@@ -218,7 +218,8 @@ mod tests {
         let (cluster, ring, hash) = (ClusterId::default(), RingId(1), Hash::default());
         let (range, epoch, height, time) = (KeyRange::born_in(ring), Epoch(0), Height(0), Time(0));
         let (parent, batch, root, handover) = (hash, hash, hash, None);
-        let head = Head { cluster, ring, range, epoch, height, parent, time, batch, root, handover };
+        let head =
+            Head { cluster, ring, range, epoch, height, parent, time, batch, root, handover, updates: 0 };
         let mut chain = Chain::new(Executed::at(head, State::empty(Arc::new(MemoryNodes::default()))));
         chain.recent_order.extend((0..mebibytes).map(|_| (hash, 1 << 20)));
         chain.recent_weight = (mebibytes as usize) << 20;

@@ -118,6 +118,10 @@ impl Seat {
             activity,
             stocktaking: self.membership.stocktaking,
             updates: self.membership.updates,
+            unheard: self
+                .others()
+                .filter(|it| !self.pacemaker.peers().is_alive(step.instant(), *it))
+                .collect(),
         }
     }
 }

@@ -158,7 +158,7 @@ impl Peers {
     fn mandate(&self, command: Command) -> Mandate {
         let directory = &self.rules.directory;
         let order = Order::new(directory.cluster, command).signed_by(&key("administrator", 0));
-        Mandate { charter: directory.founding.charter(), rotations: Vec::new(), order }
+        Mandate::new(directory.founding.charter(), Vec::new(), order)
     }
 
     pub fn seal(&self, by: u32, claim: Claim) -> Seal {

@@ -18,7 +18,7 @@ impl Ring {
         let order = Order::new(self.rules.committee.cluster, Command::SetCap(command));
         let order = signers.iter().fold(order, |order, signer| order.signed_by(&key(*signer)));
         let charter = self.rules.directory.founding.charter();
-        Op::SetCap(Box::new(Mandate { charter, rotations: Vec::new(), order }))
+        Op::SetCap(Box::new(Mandate::new(charter, Vec::new(), order)))
     }
 
     fn save_bytes(&mut self, path: &str, count: usize) -> Outcome {

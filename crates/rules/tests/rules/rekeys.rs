@@ -83,7 +83,7 @@ fn a_joiner_must_hold_the_key_that_it_offers() {
         Seating { ring: committee.ring, from: committee.servers().collect(), to, expires: Time(u64::MAX) };
     let order = Order::new(committee.cluster, Command::Seat(seating));
     let order = ADMINISTRATORS.into_iter().fold(order, |order, signer| order.signed_by(&key(signer)));
-    let mandate = Mandate { charter: ring.rules.directory.founding.charter(), rotations: Vec::new(), order };
+    let mandate = Mandate::new(ring.rules.directory.founding.charter(), Vec::new(), order);
     let join = |voting| Op::Join { mandate: Box::new(mandate.clone()), epoch: Epoch(0), voting };
     assert_eq!(ring.run(joiner, file(""), join(offer(50, IDENTITY))), INVALID);
     assert_eq!(ring.run(joiner, file(""), join(offer(50, joiner))), DONE);

@@ -32,11 +32,7 @@ impl Ring {
         };
         let sign = |order: Order, signer: &u32| order.signed_by(&key(*signer));
         let order = signers.iter().fold(Order::new(cluster, Command::Split(split)), sign);
-        Op::Split(Box::new(Mandate {
-            charter: self.rules.directory.founding.charter(),
-            rotations: Vec::new(),
-            order,
-        }))
+        Op::Split(Box::new(Mandate::new(self.rules.directory.founding.charter(), Vec::new(), order)))
     }
 
     fn ask_to_split(&mut self, author: u32, op: Op) -> Outcome {

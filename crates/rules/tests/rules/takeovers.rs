@@ -15,7 +15,7 @@ impl Ring {
         let order = Order::new(self.rules.committee.cluster, Command::SetOwner(command));
         let order = signers.iter().fold(order, |order, signer| order.signed_by(&key(*signer)));
         let charter = self.rules.directory.founding.charter();
-        Op::SetOwner(Box::new(Mandate { charter, rotations: Vec::new(), order }))
+        Op::SetOwner(Box::new(Mandate::new(charter, Vec::new(), order)))
     }
 
     fn guests_right(&self) -> Option<Right> {

@@ -167,7 +167,7 @@ fn a_secondary_cannot_make_a_rings_past_members_erase_their_keys() {
     let cluster = sim.directory.cluster;
     let order = Order::new(cluster, Command::Fence { ring: offshoot, epoch: Epoch(0) });
     let charter = Charter { administrators: sim.directory.administrators.clone(), layout: Hash::default() };
-    let mandate = Mandate { charter, rotations: Vec::new(), order };
+    let mandate = Mandate::new(charter, Vec::new(), order);
     let instruction = Instruction { ring: offshoot, mandate, successions, prepared: None };
     for victim in &founders {
         sim.pester(1, *victim, Message::Ring(ToRing::Obey(Tag(u64::MAX / 8), Box::new(instruction.clone()))));

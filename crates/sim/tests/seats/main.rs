@@ -40,7 +40,7 @@ fn servers(ids: impl IntoIterator<Item = u32>) -> Vec<ServerId> {
 /// Signed by the administrator.
 fn mandate(sim: &Sim, command: Command) -> Box<Mandate> {
     let order = Order::new(sim.directory.cluster, command).signed_by(&key("administrator", 0));
-    Box::new(Mandate { charter: sim.directory.founding.charter(), rotations: Vec::new(), order })
+    Box::new(Mandate::new(sim.directory.founding.charter(), Vec::new(), order))
 }
 
 fn begin_save(sim: &mut Sim, user: usize, size: usize) -> CallId {

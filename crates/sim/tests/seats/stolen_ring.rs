@@ -40,6 +40,7 @@ fn forge(
         batch: Hash::default(),
         root: Hash::default(),
         handover: Some(Head::digest_of_successors(successors)),
+        updates: 0,
     };
     let statement = old.statement(Claim::Vote(Phase::Commit, head.ballot(View(0))));
     let votes = (0..3).map(|n| (ServerId(n), Seal::alone(&key("voting", n), &statement))).collect();

@@ -73,7 +73,7 @@ impl Server {
     pub fn order_split(&self) -> Box<Mandate> {
         let split = Split { ring: RING, range: KeyRange::born_in(RING), at: None, expires: Time(0) };
         let order = Order::new(self.directory.cluster, Command::Split(split)).signed_by(&administrator());
-        Box::new(Mandate { charter: self.directory.founding.charter(), rotations: Vec::new(), order })
+        Box::new(Mandate::new(self.directory.founding.charter(), Vec::new(), order))
     }
 
     /// The lineage after a recovery that went on from this head.
@@ -83,7 +83,7 @@ impl Server {
         let next = Committee { recovered_from, ..lineage.committee().successor(View(1)) };
         let command = Command::Recover { last: last.certificate.head.clone().into(), next: next.into() };
         let order = Order::new(self.directory.cluster, command).signed_by(&administrator());
-        let mandate = Mandate { charter: self.directory.founding.charter(), rotations: Vec::new(), order };
+        let mandate = Mandate::new(self.directory.founding.charter(), Vec::new(), order);
         lineage.extend(&Verifier::default(), &[Succession::Recovery(mandate.into())]).unwrap();
         lineage
     }
@@ -102,6 +102,7 @@ pub fn certify(lineage: Lineage, height: u64, state: &State, handover: Option<Ha
         batch: Hash::default(),
         root: state.root(),
         handover,
+        updates: 0,
     };
     let statement = committee.statement(Claim::Vote(Phase::Commit, head.ballot(View(0))));
     let votes = (0..3).map(ServerId).map(|id| (id, Seal::alone(&voting(id), &statement))).collect();

@@ -87,7 +87,7 @@ impl Ring {
         };
         let command = Command::Recover { last: Box::new(last.head.clone()), next: Box::new(next) };
         let order = Order::new(self.directory.cluster, command).signed_by(&key("administrator", 0));
-        let mandate = Mandate { charter: self.directory.founding.charter(), rotations: Vec::new(), order };
+        let mandate = Mandate::new(self.directory.founding.charter(), Vec::new(), order);
         self.lineage.extend(&self.verifier, &[Succession::Recovery(Box::new(mandate))]).unwrap();
         self.last = last;
     }

@@ -1,5 +1,6 @@
 //! What is signed or stored, as well as sent.
 
+use keel_proof::balance::*;
 use keel_proof::call::{Action, Call, Effect};
 use keel_proof::catalog::{Announcement, Invitation, Project, Record, User};
 use keel_proof::group::{Group, Inviter, Membership};
@@ -18,6 +19,7 @@ pub fn pin(pins: &mut Pins) {
     calls(pins);
     state(pins);
     administration(pins);
+    balancing(pins);
     agreement(pins);
 }
 
@@ -57,6 +59,7 @@ fn requests(pins: &mut Pins) {
         Op::Invite(Box::new(invitation())),
         Op::SetMember(MEMBERSHIP),
         Op::SetCap(mandate()),
+        Op::Observe(Box::new(observation())),
     ]);
     pins.variants([History::MustBeEmpty, History::Erase]);
     pins.variants([Progress::FrozenBelow("path".into()), Progress::Committed]);
@@ -192,6 +195,9 @@ fn administration(pins: &mut Pins) {
         Record::Removal(Removal::begin(PROJECT, 1)),
         Record::Group(Group { name: name(), managers: [USER].into(), invitations: 3 }),
         Record::Membership(MEMBERSHIP),
+        Record::Policy(policy()),
+        Record::PolicyOrder(blob()),
+        Record::Decision(decision()),
     ]);
     let to = vec![Sitter { server: SERVER, site: SITE, identity: USER }];
     pins.variants([
@@ -214,6 +220,39 @@ fn administration(pins: &mut Pins) {
         number: NUMBER,
         answer,
     });
+}
+
+const LOAD: Load = Load { updates_per_s: 1, bytes: 2 };
+
+fn balancing(pins: &mut Pins) {
+    let seating = Seating { ring: RING, from: vec![SERVER], to: vec![MEMBER.into()], expires: TIME };
+    pins.variants([decision().change, Change::Seat(seating.clone())]);
+    pins.variants([Reason::TooBusy, Reason::TooLarge, Reason::UnevenLoad, Reason::DeadServer]);
+    pins.variants([Status::Open, Status::Done, Status::Abandoned]);
+    pins.structure(DecisionProof { command: Command::Seat(seating), answer: answer() });
+}
+
+fn policy() -> Policy {
+    let limits = Limits {
+        period_s: 1,
+        ring_updates_per_s: 2,
+        ring_bytes: 3,
+        most_rings: 4,
+        at_once: 5,
+        rest_s: 6,
+        replace_after_s: Some(7),
+    };
+    Policy { catalog: committee(), paused: true, limits, except: [SERVER].into() }
+}
+
+fn observation() -> Observation {
+    let rings = [(RING, Measurement { epoch: EPOCH, load: LOAD })].into();
+    Observation { rings, free_bytes: [(SERVER, 3)].into(), silent: [SERVER].into() }
+}
+
+fn decision() -> Decision {
+    let change = Change::Split(Split { ring: RING, range: range(), at: None, expires: TIME });
+    Decision { change, reason: Reason::TooLarge, load: LOAD, time: TIME, status: Status::Abandoned }
 }
 
 fn agreement(pins: &mut Pins) {

@@ -71,7 +71,19 @@ pub fn seal() -> Seal {
 pub fn head() -> Head {
     let [parent, batch, root] = [1, 2, 3].map(|byte| Hash([byte; 32]));
     let (cluster, ring, epoch, height, time) = (CLUSTER, RING, EPOCH, HEIGHT, TIME);
-    Head { cluster, ring, range: range(), epoch, height, parent, time, batch, root, handover: Some(HASH) }
+    Head {
+        cluster,
+        ring,
+        range: range(),
+        epoch,
+        height,
+        parent,
+        time,
+        batch,
+        root,
+        handover: Some(HASH),
+        updates: 4,
+    }
 }
 
 pub fn quorum() -> Arc<Quorum> {
@@ -111,7 +123,7 @@ pub fn order() -> Order {
 
 pub fn mandate() -> Box<Mandate> {
     let charter = Charter { administrators: administrators(), layout: HASH };
-    Box::new(Mandate { charter, rotations: vec![order()], order: order() })
+    Box::new(Mandate::new(charter, vec![order()], order()))
 }
 
 pub fn receipt() -> Receipt {
@@ -216,6 +228,7 @@ pub fn report() -> Report {
         activity: Activity::Copying,
         stocktaking: Some(Stocktaking { epoch: EPOCH, bytes: 1, lacking: 2 }),
         updates: 3,
+        unheard: vec![SERVER],
     };
     Report {
         voting: VotingKeys { rings: OFFER, catalog: OFFER },

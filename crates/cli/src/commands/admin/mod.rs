@@ -8,6 +8,7 @@ macro_rules! say {
     }};
 }
 
+mod balance;
 mod blueprint;
 mod console;
 mod doctor;
@@ -72,6 +73,8 @@ pub enum Job {
     Replace(seats::Replace),
     Rebalance(seats::Rebalance),
     Split(split::Args),
+    #[command(subcommand)]
+    Balance(balance::Command),
     /// Tell the catalog of every ring's newest members. The other jobs do this when they finish.
     Announce,
     Recover(recover::Args),
@@ -114,6 +117,7 @@ async fn administer(job: &Job, signing: &Signing, options: &Options) -> Result<(
         Job::Replace(args) => seats::replace(&console().await?, args).await,
         Job::Rebalance(args) => seats::rebalance(&console().await?, args).await,
         Job::Split(args) => split::run(&console().await?, args).await,
+        Job::Balance(command) => balance::run(&console().await?, command).await,
         Job::Announce => seats::announce(&console().await?).await,
         Job::Recover(args) => recover::run(&console().await?, args).await,
         Job::Evidence(command) => evidence::run(command, console).await,

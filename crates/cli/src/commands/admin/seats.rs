@@ -41,7 +41,10 @@ pub async fn replace(console: &Console, args: &Replace) -> Result<()> {
                 eprintln!("keel: {refusal}; planning again without it");
                 unwilling.extend(console.servers(std::slice::from_ref(server))?);
             }
-            _ => return result,
+            _ => {
+                result?;
+                return super::balance::except(console, &leavers).await;
+            }
         }
     }
 }

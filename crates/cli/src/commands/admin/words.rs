@@ -106,9 +106,18 @@ pub fn record(directory: &Directory, record: &Record) -> String {
             )
         }
         Record::Project(it) => format!("give the project name {} to key {}", it.name, it.owner),
-        Record::Announcement(_) | Record::Rotation { .. } | Record::Removal(_) => {
-            "write a record that the catalog refuses".into()
+        Record::Policy(policy) => {
+            let catalog = members(directory, &policy.catalog.members);
+            format!(
+                "{}; as the catalog [{catalog}] and its successors decide",
+                keel_admin::words::policy(directory, policy)
+            )
         }
+        Record::PolicyOrder(_)
+        | Record::Decision(_)
+        | Record::Announcement(_)
+        | Record::Rotation { .. }
+        | Record::Removal(_) => "write a record that the catalog refuses".into(),
     }
 }
 

@@ -3,6 +3,7 @@
 //! Several files merge in order: later values win, and the `[[traffic]]` and `[[fault]]` lists add up.
 //! An unknown key or a bad value is an error that names the file, the key and the reason.
 
+mod balance;
 mod flood;
 mod merge;
 mod validate;
@@ -12,6 +13,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
+pub use self::balance::Balance;
 pub use self::flood::{Flood, FloodKind, Flooder};
 use super::history::Op;
 
@@ -39,6 +41,7 @@ pub struct Workload {
     #[serde(rename = "fault")]
     pub faults: Vec<Fault>,
     pub flood: Option<Flood>,
+    pub balance: Option<Balance>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -154,6 +157,7 @@ pub enum FaultKind {
     Starve,
     CostlyBlocks,
     FalseBusy,
+    FalseLoad,
     SlowFeed,
     SlowRelay,
 }
@@ -196,6 +200,7 @@ impl Default for Workload {
             traffic: Vec::new(),
             faults: Vec::new(),
             flood: None,
+            balance: None,
         }
     }
 }

@@ -30,6 +30,9 @@ impl Workload {
         let weightless = |name| self.site_weights.get(name) == Some(&0.0);
         require(!topology.sites.iter().all(weightless), "site_weights", "leaves no site with traffic")?;
         self.flood.iter().try_for_each(|flood| flood.check(&self.faults)).map_err(within("flood".into()))?;
+        if let Some(Err(why)) = self.balance.map(|balance| balance.limits().check()) {
+            require(false, "balance", why.to_string())?;
+        }
         self.network.check().map_err(within("network".into()))?;
         self.preload.size.check().map_err(within("preload".into()))
     }

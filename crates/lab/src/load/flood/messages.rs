@@ -235,6 +235,7 @@ impl Messages {
             batch: hash,
             root: hash,
             handover: None,
+            updates: 0,
         }
     }
 

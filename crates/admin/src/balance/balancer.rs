@@ -1,0 +1,111 @@
+//! The job that every member of the catalog runs while there is a policy.
+//!
+//! It has no authority and makes no choice. It reports what it observes, and hands the catalog's decisions to the
+//! servers that they concern. Any one member is enough for the second, and any 2f+1 for the first.
+
+use std::time::Duration;
+
+use futures_util::future::{join, join_all, join3};
+use keel_client::{Pick, Recency, User};
+use keel_proof::balance::{Change, Decision, DecisionProof, Policy, Status};
+use keel_proof::catalog::{Record, decision_key, policy_order_key};
+use keel_proof::{Mandate, Op, Order, RingId};
+use keel_wire::admin::Instruction;
+
+use super::{Observer, decisions};
+use crate::{Error, Line, Operator, Remote, Survey};
+
+pub struct Balancer {
+    operator: Operator<Remote>,
+    observer: Observer,
+}
+
+impl Balancer {
+    /// The user's key is the server's identity.
+    pub fn new(user: User) -> Self {
+        Self { operator: Operator::remote(user), observer: Observer::default() }
+    }
+
+    /// How long this server waits for its first round, so that the catalog's members take turns.
+    pub fn first_wait(&self, policy: &Policy) -> Duration {
+        let (user, members) = (self.operator.user().key(), &policy.catalog.members);
+        let place = members.iter().position(|member| member.identity == user).unwrap_or(0);
+        policy.limits.period() * place as u32 / members.len().max(1) as u32
+    }
+
+    /// One round, to be run once in each of the policy's periods. A round that fails leaves nothing to clean up.
+    pub async fn round(&mut self) -> Result<(), Error> {
+        self.operator.user().client().refresh_layout().await?;
+        self.operator.take_directory_of_client();
+        let (operator, user) = (&self.operator, self.operator.user());
+        let catalog = user.client().committee(RingId::CATALOG);
+        let is_member = catalog.members.iter().any(|member| member.identity == user.key());
+        let Some(policy) = operator.directory.policy_in_force().filter(|_| is_member) else { return Ok(()) };
+
+        let (asked, primaries) =
+            (operator.line.now(), Vec::from_iter(operator.directory.primaries().map(|it| it.id)));
+        let (survey, holdings) = join(operator.survey(), operator.holdings(&primaries)).await;
+        let observation = self.observer.observe(&operator.directory, (asked, &survey), &holdings);
+        let (reported, announced, carried) = join3(
+            operator.line.submit(Op::Observe(Box::new(observation))),
+            self.announce(&survey),
+            self.carry_out(policy, &survey),
+        )
+        .await;
+        announced.and(carried).and(reported.map_err(Error::from))
+    }
+
+    /// A decision ends when the catalog is told of the epoch that it led to.
+    async fn announce(&self, survey: &Survey) -> Result<(), Error> {
+        let begun = survey.rings.values().filter(|ring| ring.has_certified());
+        // The catalog must not send clients to an offshoot that has yet to certify a head.
+        let ready = begun.filter(|ring| {
+            let mut offshoots = ring.lineage.offshoots(self.operator.announced(ring.committee().ring));
+            offshoots.all(|it| survey.rings.get(&it.ring()).is_some_and(|it| it.has_certified()))
+        });
+        join_all(ready.map(|ring| self.operator.announce(ring))).await.into_iter().collect()
+    }
+
+    async fn carry_out(&self, policy: &Policy, survey: &Survey) -> Result<(), Error> {
+        let all = decisions(self.operator.user(), Recency::NEVER_BACKWARD).await?;
+        let open = all.into_iter().filter(|decision| decision.status == Status::Open && !policy.paused);
+        join_all(open.map(|decision| self.hand_out(policy, survey, decision))).await.into_iter().collect()
+    }
+
+    async fn hand_out(
+        &self,
+        policy: &Policy,
+        survey: &Survey,
+        Decision { change, .. }: Decision,
+    ) -> Result<(), Error> {
+        let (ring, now) = (change.ring(), self.operator.line.now());
+        let Some(surveyed) = survey.rings.get(&ring) else { return Ok(()) };
+        let committee = surveyed.committee();
+        let servers: Vec<_> = match &change {
+            Change::Split(split) if split.applies_to(committee, now) => committee.servers().collect(),
+            Change::Seat(seating) if seating.applies_to(committee, now) => {
+                seating.joiners().map(|joiner| joiner.server).collect()
+            }
+            _ => return Ok(()),
+        };
+        let mandate = self.mandate(policy, change).await?;
+        let instruction = Instruction { ring, mandate, successions: surveyed.successions(), prepared: None };
+        self.operator.instruct(&servers, &instruction).await.map(drop)
+    }
+
+    /// The administrators' order for the policy, with the catalog's proof that it decided on this change.
+    async fn mandate(&self, policy: &Policy, change: Change) -> Result<Mandate, Error> {
+        let user = self.operator.user();
+        let found = user.stat(&policy_order_key(), Pick::Latest, Recency::NEVER_BACKWARD).await?.value;
+        let order = match found.and_then(|version| Record::from_metadata(&version.metadata)) {
+            Some(Record::PolicyOrder(order)) => borsh::from_slice::<Order>(&order).ok(),
+            _ => None,
+        };
+        let order = order.ok_or_else(|| Error::Signing("the catalog has no signed policy".into()))?;
+        let mut answer = user.prove(decision_key(change.ring()), Recency::NEVER_BACKWARD).await?.answer;
+        let epochs = policy.catalog.epoch..answer.certificate.head.epoch;
+        answer.successions.retain(|it| it.ends().is_ok_and(|epoch| epochs.contains(&epoch)));
+        let decision = Some(Box::new(DecisionProof { command: change.into_command(), answer }));
+        Ok(Mandate { decision, ..self.operator.mandate(order)? })
+    }
+}

@@ -1,0 +1,103 @@
+//! From surveys to the observation that a member of the catalog reports. No f members of a ring can sway it.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use keel_proof::balance::{Load, Measurement, OBSERVED_RINGS, Observation};
+use keel_proof::{Directory, Epoch, KeyRange, RingId, ServerId, Time};
+use keel_wire::admin::{Activity, Holdings};
+
+use crate::{RingSurvey, Survey};
+
+/// It remembers each ring's count of updates from one survey to the next.
+#[derive(Default)]
+pub struct Observer(BTreeMap<RingId, Count>);
+
+struct Count {
+    /// A count from before a split covers the other half too.
+    range: KeyRange,
+    updates: u64,
+    /// By our own clock, since a leader may stamp its heads some seconds early or late.
+    asked: Time,
+}
+
+impl Observer {
+    /// `asked` is when the survey began.
+    pub fn observe(
+        &mut self,
+        directory: &Directory,
+        (asked, survey): (Time, &Survey),
+        holdings: &BTreeMap<ServerId, (Holdings, Duration)>,
+    ) -> Observation {
+        let measure = |(id, ring): (&RingId, &RingSurvey)| {
+            let updates_per_s = self.rate(ring, asked)?;
+            let load = Load { updates_per_s, bytes: ring.bytes_if_whole()? };
+            Some((*id, Measurement { epoch: ring.committee().epoch, load }))
+        };
+        let mut rings = Vec::from_iter(survey.rings.iter().filter_map(measure));
+        rings.sort_by_key(|(_, it)| Reverse((it.load.updates_per_s, it.load.bytes)));
+        // A server that does not report its space is given the benefit of the doubt, as a liar would be.
+        let free = |server: &ServerId| {
+            Some((*server, holdings.get(server)?.0.space.map_or(u64::MAX, |space| space.free)))
+        };
+        Observation {
+            rings: rings.into_iter().take(OBSERVED_RINGS).collect(),
+            free_bytes: survey.voting.keys().filter_map(free).collect(),
+            silent: directory.primaries().map(|it| it.id).filter(|it| survey.is_silent(*it)).collect(),
+        }
+    }
+
+    fn rate(&mut self, ring: &RingSurvey, asked: Time) -> Option<u32> {
+        let (committee, updates) = (ring.committee(), ring.certified_updates()?);
+        let before = self.0.insert(committee.ring, Count { range: committee.range.clone(), updates, asked });
+        let before = before.filter(|before| before.range == committee.range)?;
+        let micros = asked.since(before.asked).as_micros();
+        let rate = (u128::from(updates.saturating_sub(before.updates)) * 1_000_000).checked_div(micros)?;
+        Some(rate.try_into().unwrap_or(u32::MAX))
+    }
+}
+
+impl Survey {
+    /// Strangers share one budget at a server, so a flood could keep a live server from answering a survey. The pulses
+    /// between members go ahead of all clients, so the other members of some ring must have missed those too.
+    fn is_silent(&self, server: ServerId) -> bool {
+        let is_missed = |ring: &RingSurvey| {
+            let seats = ring.committee().servers().filter_map(|member| ring.seats.get(&member));
+            seats.filter(|seat| seat.unheard.contains(&server)).count() >= ring.committee().quorum()
+        };
+        let mut rings = self.rings.values().filter(|ring| ring.committee().member(server).is_ok()).peekable();
+        !self.voting.contains_key(&server) && (rings.peek().is_none() || rings.any(is_missed))
+    }
+}
+
+impl RingSurvey {
+    /// From the certificate of the member that is (f+1)-th furthest ahead. A liar could answer late with a newer
+    /// certificate, or early with an older one, to bend the rate.
+    fn certified_updates(&self) -> Option<u64> {
+        let committee = self.committee();
+        let heads = committee
+            .servers()
+            .filter_map(|member| Some(&self.seats.get(&member)?.certificate.as_ref()?.head));
+        let mut counts =
+            Vec::from_iter(heads.filter(|head| head.range == committee.range).map(|head| head.updates));
+        counts.sort_unstable_by_key(|count| Reverse(*count));
+        (counts.len() >= committee.quorum()).then(|| counts[committee.faults()])
+    }
+
+    /// The median of the members' word, if 2f+1 of them vote and have found all content since the last move or split.
+    fn bytes_if_whole(&self) -> Option<u64> {
+        let committee = self.committee();
+        let is_alike = |epoch: &Epoch| {
+            let earlier = self.lineage.committee_at(*epoch);
+            earlier.is_some_and(|it| it.range == committee.range && it.servers().eq(committee.servers()))
+        };
+        let unchanged_since = (0..=committee.epoch.0).rev().map(Epoch).take_while(is_alike).last()?;
+        let voters = committee.servers().filter(|member| self.is(*member, Activity::Voting));
+        let counts = voters.filter_map(|member| self.seats[&member].stocktaking);
+        let whole = counts.filter(|count| count.lacking == 0 && count.epoch >= unchanged_since);
+        let mut sizes = Vec::from_iter(whole.map(|count| count.bytes));
+        sizes.sort_unstable();
+        (sizes.len() >= committee.quorum() && self.has_certified()).then(|| sizes[sizes.len() / 2])
+    }
+}

@@ -1,0 +1,75 @@
+//! Lies to automatic balancing, to start splits and moves and to have honest servers replaced.
+//!
+//! As a member of any ring, it says that the ring is huge and that it hears nobody. As a member of the catalog, it
+//! reports that every ring is overloaded, that every honest primary is silent, and that only its accomplices have room.
+
+use std::time::Duration;
+
+use keel_machine::{Instant, Part, Peer};
+use keel_proof::balance::{Load, Measurement, Observation};
+use keel_proof::{Blob, Entry, Epoch, Op, Request, RingId};
+use keel_wire::Message;
+use keel_wire::reply::Reply;
+use keel_wire::ring::{ToMember, Update};
+
+use crate::scene::{Scene, Tactic};
+
+/// Far more often than the honest balancer in the same server, so that the catalog takes the lie in its place.
+const SPACING: Duration = Duration::from_millis(100);
+const REQUEST_LIFETIME: Duration = Duration::from_secs(10);
+
+#[derive(Default)]
+pub(super) struct FalseLoad {
+    next_report: Instant,
+}
+
+impl Tactic for FalseLoad {
+    fn outgoing(&mut self, scene: &mut Scene, _: Peer, mut message: Message) -> Option<Message> {
+        if let Message::Reply(_, Reply::Report(report)) = &mut message {
+            for seat in &mut report.seats {
+                seat.updates = u64::MAX;
+                seat.unheard = scene.victims(seat.ring);
+                seat.stocktaking.iter_mut().for_each(|stocktaking| stocktaking.bytes = u64::MAX);
+            }
+            scene.acted();
+        }
+        if scene.insider.part == Part::Ring && self.next_report <= scene.now.instant {
+            self.next_report = scene.now.instant + SPACING;
+            report_to_catalog(scene);
+        }
+        Some(message)
+    }
+}
+
+fn report_to_catalog(scene: &mut Scene) -> Option<()> {
+    let (context, catalog) = (&scene.insider.context, scene.insider.committee(RingId::CATALOG)?);
+    catalog.member(context.me).ok()?;
+    let (directory, load) = (&context.directory, Load { updates_per_s: u32::MAX, bytes: u64::MAX });
+    let founded = directory.rings.keys().map(|ring| (*ring, Epoch(0)));
+    let epochs = founded.chain(directory.announcements.iter().map(|(ring, it)| (*ring, it.committee.epoch)));
+    let primaries = || directory.primaries().map(|server| server.id);
+    let observation = Observation {
+        rings: epochs.map(|(ring, epoch)| (ring, Measurement { epoch, load })).collect(),
+        free_bytes: primaries().filter(|it| scene.colludes(*it)).map(|it| (it, u64::MAX)).collect(),
+        silent: primaries().filter(|it| !scene.colludes(*it)).collect(),
+    };
+    let request = Request {
+        cluster: directory.cluster,
+        author: context.identity.public(),
+        expires: scene.now.time + REQUEST_LIFETIME,
+        nonce: 0,
+        key: catalog.range.start.clone(),
+        op: Op::Observe(Box::new(observation)),
+    };
+    let entry = Entry { signed: request.sign(&context.identity), receipts: Vec::new() };
+    let update = Update { entry, content: Blob::default() };
+    for member in scene.victims(RingId::CATALOG) {
+        scene.tell_member(
+            member,
+            RingId::CATALOG,
+            ToMember::Forward { update: update.clone(), guaranteed: true },
+        );
+    }
+    scene.acted();
+    Some(())
+}

@@ -1,0 +1,136 @@
+//! `keel admin balance`.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use bytesize::ByteSize;
+use keel_admin::balance::{decisions, new_policy};
+use keel_client::Recency;
+use keel_proof::balance::{Limits, Policy};
+use keel_proof::catalog::Record;
+
+use super::console::Console;
+use crate::commands::user::exit::usage;
+use crate::commands::user::show::date;
+
+/// Have Keel split busy rings, even out its primaries and replace dead ones by itself.
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Sign the policy. A limit that is not named stays as it was, or at first has its default.
+    Set(Changes),
+    /// Decide and hand out nothing more. A server that is already copying a ring still takes its seat.
+    Pause,
+    /// Go on after a pause.
+    Resume,
+    /// Show the policy, and the latest decision about each ring.
+    Show,
+}
+
+#[derive(clap::Args)]
+pub struct Changes {
+    /// Split a ring that takes more updates a second than this. [default: 2000]
+    #[arg(long, value_name = "RATE")]
+    busier_than: Option<u32>,
+    /// Split a ring whose versions take more than this. [default: 1TB]
+    #[arg(long, value_name = "SIZE")]
+    larger_than: Option<ByteSize>,
+    /// Split nothing once there are this many rings. [default: 1024]
+    #[arg(long, value_name = "COUNT")]
+    most_rings: Option<u32>,
+    /// How many rings may be moving at one time. [default: 8]
+    #[arg(long, value_name = "COUNT")]
+    at_once: Option<u32>,
+    /// How long a seat that has moved stays where it is. [default: 10m]
+    #[arg(long, value_name = "TIME", value_parser = seconds)]
+    rest: Option<u32>,
+    /// Replace a primary that has been silent for this long. [default: 1h]
+    #[arg(long, value_name = "TIME", value_parser = seconds)]
+    replace_after: Option<u32>,
+    /// Leave dead primaries to the administrators.
+    #[arg(long, conflicts_with = "replace_after")]
+    never_replace: bool,
+    /// How often the load is measured. [default: 10s]
+    #[arg(long, value_name = "TIME", value_parser = seconds)]
+    period: Option<u32>,
+    /// Servers or sites that are to gain no seat. It replaces the last list; give no names to empty that.
+    #[arg(long, value_name = "NAMES", value_delimiter = ',', num_args = 0..)]
+    except: Option<Vec<String>>,
+}
+
+pub async fn run(console: &Console, command: &Command) -> Result<()> {
+    let current = console.directory().policy.clone();
+    let policy = match (command, current) {
+        (Command::Set(changes), current) => changes.applied_to(console, current)?,
+        (_, None) => {
+            return usage("there is no policy for balancing; sign one with `keel admin balance set`");
+        }
+        (Command::Show, Some(policy)) => return show(console, &policy).await,
+        (Command::Pause, Some(policy)) => Policy { paused: true, ..policy },
+        (Command::Resume, Some(policy)) => Policy { paused: false, ..policy },
+    };
+    say!("{}", keel_admin::words::policy(console.directory(), &policy));
+    if matches!(command, Command::Set(_)) {
+        console.confirm("Sign this policy? Splits cannot be undone.")?;
+    }
+    publish(console, policy).await?;
+    say!("The catalog has the policy.");
+    Ok(())
+}
+
+/// Or the catalog would give a drained server new seats.
+pub async fn except(console: &Console, servers: &[keel_proof::ServerId]) -> Result<()> {
+    let Some(mut policy) = console.directory().policy_in_force().cloned() else { return Ok(()) };
+    let is_primary = |id: &_| console.directory().primaries().any(|server| server.id == *id);
+    let new =
+        Vec::from_iter(servers.iter().copied().filter(is_primary).filter(|it| policy.except.insert(*it)));
+    if !new.is_empty() {
+        publish(console, policy).await?;
+        let names = console.directory().server_names(new);
+        say!(
+            "The policy for balancing now gives no seat to {names}; `keel admin balance set --except` changes that."
+        );
+    }
+    Ok(())
+}
+
+/// Names the catalog's present committee, which keeps the proofs of its decisions short.
+async fn publish(console: &Console, policy: Policy) -> Result<()> {
+    let catalog = new_policy(console.desk.user.client(), policy.limits).catalog;
+    Ok(console.operator.publish(&console.keyring, vec![Record::Policy(Policy { catalog, ..policy })]).await?)
+}
+
+async fn show(console: &Console, policy: &Policy) -> Result<()> {
+    say!("{}", keel_admin::words::policy(console.directory(), policy));
+    for decision in decisions(&console.desk.user, Recency::Fresh).await? {
+        let (ring, text) =
+            (decision.change.ring(), keel_admin::words::decision(console.directory(), &decision));
+        say!("{}  ring {ring}: {text}", date(decision.time));
+    }
+    Ok(())
+}
+
+impl Changes {
+    fn applied_to(&self, console: &Console, current: Option<Policy>) -> Result<Policy> {
+        let mut policy = current.unwrap_or_else(|| new_policy(console.desk.user.client(), Limits::default()));
+        let old = policy.limits;
+        policy.limits = Limits {
+            period_s: self.period.unwrap_or(old.period_s),
+            ring_updates_per_s: self.busier_than.unwrap_or(old.ring_updates_per_s),
+            ring_bytes: self.larger_than.map_or(old.ring_bytes, |size| size.0),
+            most_rings: self.most_rings.unwrap_or(old.most_rings),
+            at_once: self.at_once.unwrap_or(old.at_once),
+            rest_s: self.rest.unwrap_or(old.rest_s),
+            replace_after_s: self.replace_after.or(old.replace_after_s).filter(|_| !self.never_replace),
+        };
+        if let Some(names) = &self.except {
+            policy.except = console.servers(names)?.into_iter().collect();
+            policy.except.retain(|id| console.directory().primaries().any(|server| server.id == *id));
+        }
+        policy.limits.check().map_or_else(|why| usage(why.to_string()), |()| Ok(policy))
+    }
+}
+
+fn seconds(text: &str) -> Result<u32> {
+    let time: Duration = humantime::parse_duration(text)?;
+    time.as_secs().try_into().context("that is too long")
+}

@@ -1,0 +1,207 @@
+//! The records of automatic balancing: the administrators' policy, what the catalog's members observe, and what the
+//! catalog decides. `docs/balancing.md` has the design, and the argument that liars gain nothing by it.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::catalog::{Record, decision_key};
+use crate::{Answer, Command, Committee, Epoch, Found, Invalid, Query, RingId, Seating, ServerId, Split};
+use crate::{Lineage, Time, Verified, Verifier};
+
+/// The most rings in one [`Observation`], which must fit in a request.
+pub const OBSERVED_RINGS: usize = 1024;
+
+/// The administrators' standing order, under which the catalog splits rings and moves seats.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Policy {
+    /// The catalog's committee when the policy was written. A decision is verified from this epoch on.
+    pub catalog: Committee,
+    /// While it is set, the catalog decides nothing new.
+    pub paused: bool,
+    pub limits: Limits,
+    /// These servers are given no seat.
+    pub except: BTreeSet<ServerId>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Limits {
+    /// How often each member of the catalog measures the cluster.
+    pub period_s: u32,
+    /// A ring that applies more updates a second than this is split.
+    pub ring_updates_per_s: u32,
+    /// A ring whose versions take more bytes than this is split.
+    pub ring_bytes: u64,
+    /// No ring is split once the cluster has this many.
+    pub most_rings: u32,
+    /// How many rings may be moving at one time. As many again may be splitting.
+    pub at_once: u32,
+    /// A seat that has moved stays where it is for this long, unless its server dies.
+    pub rest_s: u32,
+    /// A server that has been silent for this long loses its seats. `None` is never.
+    pub replace_after_s: Option<u32>,
+}
+
+/// What one member of the catalog found when it last surveyed the primaries.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Observation {
+    /// The rings that are saving, and in which 2f+1 members have all the content.
+    pub rings: BTreeMap<RingId, Measurement>,
+    /// The free disk space of each primary that answered, by its own word.
+    pub free_bytes: BTreeMap<ServerId, u64>,
+    /// The primaries that did not answer, and that their fellow members do not hear either.
+    pub silent: BTreeSet<ServerId>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Measurement {
+    pub epoch: Epoch,
+    pub load: Load,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Load {
+    /// From [`crate::Head::updates`] in two certificates.
+    pub updates_per_s: u32,
+    /// The median of the members' word.
+    pub bytes: u64,
+}
+
+/// The catalog's latest decision about one ring.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Decision {
+    pub change: Change,
+    pub reason: Reason,
+    /// The ring's load when the catalog decided.
+    pub load: Load,
+    pub time: Time,
+    pub status: Status,
+}
+
+/// The only commands that a policy delegates to the catalog.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Change {
+    Split(Split),
+    Seat(Seating),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Reason {
+    TooBusy,
+    TooLarge,
+    UnevenLoad,
+    DeadServer,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Status {
+    Open,
+    Done,
+    /// It expired, or some other change came first.
+    Abandoned,
+}
+
+/// The catalog's proof that it decided on a command. It completes a [`crate::Mandate`] whose order is a policy.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct DecisionProof {
+    pub command: Command,
+    /// To [`Query::Latest`] of the ring's decision, with the catalog's successions since [`Policy::catalog`].
+    pub answer: Answer,
+}
+
+impl Default for Limits {
+    fn default() -> Self {
+        Self {
+            period_s: 10,
+            ring_updates_per_s: 2000,
+            ring_bytes: 1_000_000_000_000,
+            most_rings: OBSERVED_RINGS as u32,
+            at_once: 8,
+            rest_s: 600,
+            replace_after_s: Some(3600),
+        }
+    }
+}
+
+impl Limits {
+    pub fn period(&self) -> Duration {
+        Duration::from_secs(self.period_s.into())
+    }
+
+    pub fn rest(&self) -> Duration {
+        Duration::from_secs(self.rest_s.into())
+    }
+
+    pub fn replace_after(&self) -> Option<Duration> {
+        self.replace_after_s.map(|seconds| Duration::from_secs(seconds.into()))
+    }
+
+    pub fn check(&self) -> Result<(), Invalid> {
+        let flaw = if [self.period_s, self.ring_updates_per_s, self.at_once].contains(&0)
+            || self.ring_bytes == 0
+        {
+            "a policy's period, its limits for a ring and its moves at once must be above 0"
+        } else if self.most_rings as usize > OBSERVED_RINGS {
+            "a policy may allow at most 1024 rings"
+        } else if self.rest_s < self.period_s || self.replace_after_s.is_some_and(|it| it < self.period_s) {
+            "a policy's rest, and its wait for a silent server, must last at least one period"
+        } else {
+            return Ok(());
+        };
+        Err(Invalid::Malformed(flaw))
+    }
+}
+
+impl Policy {
+    /// The policy that this command publishes, if any.
+    pub fn published_by(command: &Command) -> Option<&Self> {
+        let Command::Publish(records) = command else { return None };
+        records
+            .iter()
+            .find_map(|(_, record)| if let Record::Policy(policy) = record { Some(policy) } else { None })
+    }
+}
+
+impl Change {
+    pub fn ring(&self) -> RingId {
+        match self {
+            Self::Split(Split { ring, .. }) | Self::Seat(Seating { ring, .. }) => *ring,
+        }
+    }
+
+    pub fn into_command(self) -> Command {
+        match self {
+            Self::Split(split) => Command::Split(split),
+            Self::Seat(seating) => Command::Seat(seating),
+        }
+    }
+}
+
+impl Verifier {
+    /// The command that the catalog decided on, under the policy that `order` publishes.
+    pub(crate) fn decision<'a>(
+        &self,
+        order: Verified<&Command>,
+        DecisionProof { command, answer }: &'a DecisionProof,
+    ) -> Result<Verified<&'a Command>, Invalid> {
+        let policy = Policy::published_by(order.into_inner()).filter(|policy| !policy.paused);
+        let policy = policy.ok_or(Invalid::Malformed("a decision rests on no policy"))?;
+        let (Command::Split(Split { ring, .. }) | Command::Seat(Seating { ring, .. })) = command else {
+            return Err(Invalid::Malformed("a policy allows only splits and moves"));
+        };
+        let mut catalog = Lineage::new(policy.catalog.clone().into());
+        catalog.extend(self, &answer.successions)?;
+        let certificate = self.certificate(catalog.committee(), answer.certificate.clone())?;
+        let found = certificate.lookup(&Query::Latest(decision_key(*ring)), &answer.proof)?.into_inner();
+        let Found::Version(Some(version)) = found else { return Err(UNDECIDED) };
+        match Record::from_metadata(&version.metadata) {
+            Some(Record::Decision(Decision { change, status: Status::Open, .. })) => {
+                (change.into_command() == *command).then_some(Verified(command)).ok_or(UNDECIDED)
+            }
+            _ => Err(UNDECIDED),
+        }
+    }
+}
+
+const UNDECIDED: Invalid = Invalid::Malformed("the catalog did not decide this");

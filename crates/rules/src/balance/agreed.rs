@@ -1,0 +1,48 @@
+//! What the catalog takes to be true, given one report from each of 2f+1 or more members, of whom f may lie.
+
+use keel_proof::balance::{Load, Observation};
+use keel_proof::{Committee, ServerId};
+
+pub(super) struct Agreed<'a> {
+    reports: Vec<&'a Observation>,
+    faults: usize,
+}
+
+impl<'a> Agreed<'a> {
+    /// `None` with too few reports.
+    pub fn of(catalog: &Committee, reports: Vec<&'a Observation>) -> Option<Self> {
+        (reports.len() >= catalog.quorum()).then(|| Self { reports, faults: catalog.faults() })
+    }
+
+    /// `None` unless 2f+1 members have measured the ring in this epoch.
+    pub fn load(&self, ring: &Committee) -> Option<Load> {
+        let measurements = self.reports.iter().filter_map(|report| report.rings.get(&ring.ring));
+        let loads = Vec::from_iter(measurements.filter(|it| it.epoch == ring.epoch).map(|it| it.load));
+        (loads.len() > 2 * self.faults).then(|| Load {
+            updates_per_s: median(loads.iter().map(|load| load.updates_per_s)),
+            bytes: median(loads.iter().map(|load| load.bytes)),
+        })
+    }
+
+    /// A server that does not answer has no room.
+    pub fn free_bytes(&self, server: ServerId) -> u64 {
+        median(self.reports.iter().map(|report| report.free_bytes.get(&server).copied().unwrap_or(0)))
+    }
+
+    /// Whether 2f+1 members say so. With f+1, the liars would need only one honest member with a broken link.
+    pub fn is_silent(&self, server: ServerId) -> bool {
+        self.reports.iter().filter(|report| report.silent.contains(&server)).count() > 2 * self.faults
+    }
+
+    /// Whether f+1 members, and so an honest member, say that the server is not silent.
+    pub fn is_heard(&self, server: ServerId) -> bool {
+        self.reports.iter().filter(|report| !report.silent.contains(&server)).count() > self.faults
+    }
+}
+
+/// Of 2f+1 figures or more, the median lies between two honest figures.
+fn median<T: Ord + Copy>(figures: impl Iterator<Item = T>) -> T {
+    let mut figures = Vec::from_iter(figures);
+    figures.sort_unstable();
+    figures[figures.len() / 2]
+}

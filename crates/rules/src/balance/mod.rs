@@ -1,0 +1,61 @@
+//! The catalog decides which rings split and which seats move, under the administrators' policy.
+//!
+//! Its members only report what they observe. The decisions follow from those reports by a pure function, which every
+//! member executes, so no server has a choice to abuse. `docs/balancing.md` has the argument.
+//!
+//! 1. `agreed` reduces the reports to figures that f liars cannot push beyond the honest ones.
+//! 2. `balancer` remembers loads, silences and open decisions, and closes the decisions that have ended.
+//! 3. `plan` replaces dead servers, evens out each site, and splits the rings that are over a limit.
+
+mod agreed;
+mod balancer;
+mod plan;
+
+use keel_proof::balance::{OBSERVED_RINGS, Observation, Policy};
+use keel_proof::catalog::{Record, policy_key};
+use keel_proof::state::Note;
+use keel_proof::{Directory, Refusal, Request, RequestId, RingId, Time};
+
+pub use balancer::{Balancer, Situation};
+
+use crate::execution::{Execution, Step, require};
+
+impl Execution {
+    pub(crate) fn observe(&mut self, id: RequestId, request: &Request, observation: &Observation) -> Step {
+        let catalog = self.rules.committee.clone();
+        let member = catalog.members.iter().find(|member| member.identity == request.author);
+        let note = Note::Observation(member.ok_or(Refusal::Denied)?.server);
+        require(
+            catalog.ring == RingId::CATALOG && observation.rings.len() <= OBSERVED_RINGS,
+            Refusal::Invalid,
+        )?;
+        let Some(Record::Policy(policy)) = self.record(&policy_key())? else {
+            return Err(Refusal::Outdated.into());
+        };
+        // A policy lapses with the administrators who signed it.
+        require(policy.catalog.appointment == catalog.appointment, Refusal::Outdated)?;
+        // Each report makes every member plan, so a liar must not send them at will.
+        let last = self.state.note::<(Time, Observation)>(note)?;
+        let is_due = last.is_none_or(|(time, _)| self.time.since(time) >= policy.limits.period() / 2);
+        require(is_due, Refusal::Outdated)?;
+        self.state.set_note(note, &(self.time, observation))?;
+        self.balance(id, request, &policy)
+    }
+
+    fn balance(&mut self, id: RequestId, request: &Request, policy: &Policy) -> Step {
+        let (catalog, mut observations) = (self.rules.committee.clone(), Vec::new());
+        for server in catalog.servers() {
+            observations.extend(self.state.note::<(Time, Observation)>(Note::Observation(server))?);
+        }
+        // This server's own directory may be ahead of the catalog's state, or behind it.
+        let mut directory =
+            Directory::new((*self.rules.directory.founding).clone()).expect("the founding was checked");
+        self.state.layout()?.into_iter().for_each(|record| directory.amend(record));
+        let mut balancer: Balancer = self.state.note(Note::Balancer)?.unwrap_or_default();
+        let situation = Situation { directory: &directory, catalog: &catalog, policy, now: self.time };
+        for decision in balancer.step(situation, &observations) {
+            self.publish(id, request, &Record::Decision(decision))?;
+        }
+        Ok(self.state.set_note(Note::Balancer, &balancer)?)
+    }
+}
