@@ -322,9 +322,9 @@ impl Verifier {
     }
 
     /// Checks these entries' signatures together, so that [`Self::request`] finds them in memory.
-    pub fn foresee(&self, entries: &[Entry]) -> Result<(), Invalid> {
+    pub fn foresee<'a>(&self, entries: impl IntoIterator<Item = &'a Entry>) -> Result<(), Invalid> {
         let claim =
             |Entry { signed, .. }: &Entry| (signed.request.author, signed.request.id().0, signed.signature);
-        self.signatures(entries.iter().map(claim).collect())
+        self.signatures(entries.into_iter().map(claim).collect())
     }
 }

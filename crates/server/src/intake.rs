@@ -2,8 +2,10 @@
 //! its users' signatures checked.
 //!
 //! The checks leave their result in the verifier's memory, so that a part, which has only one thread, repeats
-//! them for the price of a lookup.
+//! them for the price of a lookup. The updates that a user's connection delivers without a pause are checked together.
+//! So no update waits for company, and the busier the server is, the less each check costs.
 
+use std::collections::HashMap;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -13,20 +15,21 @@ use keel_machine::{Action, Link, Notice, Part, Peer};
 use keel_net::{Inbox, PerKey};
 use keel_proof::limits::BATCH_ENTRIES;
 use keel_proof::{Entry, Invalid, Verifier};
+use keel_wire::ring::ToRing;
 use keel_wire::{Lane, Message};
 use tokio::sync::{Mutex, OwnedMutexGuard};
 use tokio::task::coop::consume_budget;
 use tokio::time::{sleep, timeout};
 
-use crate::mailbox::Payer;
+use crate::mailbox::{Letter, Payer};
 use crate::world::World;
 
-/// A check takes 20 to 50 µs. Charging it as this many of tokio's 128 steps a turn makes a busy
+/// A check takes 12 to 50 µs. Charging it as this many of tokio's 128 steps a turn makes a busy
 /// connection give way to the others about every half millisecond.
-const STEPS_PER_CHECK: usize = 8;
+const STEPS_PER_CHECK: usize = 4;
 
 /// Checking more signatures together than this saves little, and holds the thread longer.
-const TOGETHER: usize = 16;
+const TOGETHER: usize = 32;
 
 /// How soon a message that waits for its turn first looks whether its account has changed.
 const LOOK_AGAIN: Duration = Duration::from_millis(2);
@@ -37,6 +40,8 @@ pub(crate) struct Intake {
     /// An account's connections pass one at a time, so a thousand of them get no more of the network's threads,
     /// or of a mailbox, than a single connection does.
     turns: PerKey<(Account, Lane), Mutex<()>>,
+    /// The updates that wait for their connection's next flush, with their signatures unchecked.
+    unchecked: parking_lot::Mutex<HashMap<Link, Vec<Letter>>>,
 }
 
 impl Inbox for Intake {
@@ -53,11 +58,29 @@ impl Inbox for Intake {
             }
         };
         let Some(mailbox) = self.world.mailboxes.get(part) else { return };
+        if let (Peer::Client(link), Message::Ring(ToRing::Submit { .. })) = (from, &message)
+            && !payer.is_limited
+        {
+            return self.gather(link, mailbox.make_room(payer, message, bytes).await);
+        }
         // The part still gets the message: it tells a client why, and complains of a leader.
         if let Err(why) = self.check_signatures(payer, message.users_entries()).await {
             self.blame(part, from, why);
         }
         mailbox.post(payer, message, bytes).await;
+    }
+
+    fn flush(&self, link: Link) {
+        let Some(letters) = self.unchecked.lock().remove(&link) else { return };
+        // Only a bad signature fails the check, and all of these came on the same connection.
+        if let Err(why) =
+            self.verifier.foresee(letters.iter().flat_map(|letter| letter.message.users_entries()))
+        {
+            self.blame(Part::Ring, Peer::Client(link), why);
+        }
+        if let Some(mailbox) = self.world.mailboxes.get(Part::Ring) {
+            mailbox.post_all(letters);
+        }
     }
 
     fn account(&self, peer: Peer) -> Account {
@@ -72,7 +95,17 @@ impl Inbox for Intake {
 
 impl Intake {
     pub fn new(verifier: Verifier, world: Arc<World>) -> Self {
-        Self { verifier, world, turns: PerKey::default() }
+        Self { verifier, world, turns: PerKey::default(), unchecked: Default::default() }
+    }
+
+    fn gather(&self, link: Link, letter: Letter) {
+        let mut unchecked = self.unchecked.lock();
+        let letters = unchecked.entry(link).or_default();
+        letters.push(letter);
+        if letters.len() >= TOGETHER {
+            drop(unchecked);
+            self.flush(link);
+        }
     }
 
     /// A message leaves its place in the queue only if its sender is recognised, or caught, while it waits.

@@ -97,9 +97,9 @@ struct Line {
     brakes: Vec<oneshot::Sender<()>>,
 }
 
-struct Letter {
+pub(crate) struct Letter {
     payer: Payer,
-    message: Message,
+    pub message: Message,
     /// From its group's part, and from the whole pool.
     memory: [Option<OwnedSemaphorePermit>; 2],
 }
@@ -142,15 +142,28 @@ impl Mailbox {
 
     /// Returns when the connection may be read again.
     pub async fn post(&self, payer: Payer, message: Message, wire_bytes: usize) {
+        let letter = self.make_room(payer, message, wire_bytes).await;
+        self.post_all([letter]);
+    }
+
+    /// Waits until the account's backlog has shrunk and the message fits in memory. The letter holds that memory.
+    pub async fn make_room(&self, payer: Payer, message: Message, wire_bytes: usize) -> Letter {
+        let brake = self.queues.lock().lines_of(payer.peer).brake(payer, message.lane());
+        if let Some(brake) = brake {
+            let _ = brake.await;
+        }
         let pools =
             if matches!(payer.peer, Peer::Server(_)) { &self.server_memory } else { &self.client_memory };
         let pool = if message.lane() == Lane::Bulk { &pools.bulk } else { &pools.other };
         let memory = pool.take(payer.account, wire_bytes + MESSAGE_OVERHEAD_BYTES).await;
-        let brake = self.queues.lock().push(Letter { payer, message, memory });
+        Letter { payer, message, memory }
+    }
+
+    pub fn post_all(&self, letters: impl IntoIterator<Item = Letter>) {
+        let mut queues = self.queues.lock();
+        letters.into_iter().for_each(|letter| queues.push(letter));
+        drop(queues);
         self.wake();
-        if let Some(brake) = brake {
-            let _ = brake.await;
-        }
     }
 
     /// Takes its place behind the link's last message.
@@ -245,10 +258,15 @@ impl Queues {
         self.own.is_empty() && self.servers.messages == 0 && self.clients.messages == 0
     }
 
-    fn push(&mut self, letter: Letter) -> Option<oneshot::Receiver<()>> {
-        let Peer::Client(link) = letter.payer.peer else { return self.servers.push(letter) };
-        self.unhandled.entry(link).or_default().messages += 1;
-        self.clients.push(letter)
+    fn lines_of(&mut self, peer: Peer) -> &mut Lines {
+        if matches!(peer, Peer::Server(_)) { &mut self.servers } else { &mut self.clients }
+    }
+
+    fn push(&mut self, letter: Letter) {
+        if let Peer::Client(link) = letter.payer.peer {
+            self.unhandled.entry(link).or_default().messages += 1;
+        }
+        self.lines_of(letter.payer.peer).push(letter);
     }
 
     fn handled(&mut self, from: Peer) {
@@ -264,8 +282,17 @@ impl Queues {
 }
 
 impl Lines {
-    fn push(&mut self, letter: Letter) -> Option<oneshot::Receiver<()>> {
-        let (key, backlog) = ((letter.payer.account, letter.message.lane()), letter.most_backlog());
+    /// `None` unless the payer's line is full. Otherwise it ends when the line has shrunk.
+    fn brake(&mut self, payer: Payer, lane: Lane) -> Option<oneshot::Receiver<()>> {
+        let line =
+            self.lines.get_mut(&(payer.account, lane)).filter(|line| line.bytes >= payer.most_backlog())?;
+        let (brake, released) = oneshot::channel();
+        line.brakes.push(brake);
+        Some(released)
+    }
+
+    fn push(&mut self, letter: Letter) {
+        let key = (letter.payer.account, letter.message.lane());
         if !self.lines.contains_key(&key) {
             self.give_turn(key, FIRST_TURN);
         }
@@ -273,11 +300,6 @@ impl Lines {
         self.messages += 1;
         line.bytes += letter.bytes();
         line.letters.push_back(letter);
-        (line.bytes >= backlog).then(|| {
-            let (brake, released) = oneshot::channel();
-            line.brakes.push(brake);
-            released
-        })
     }
 
     fn give_turn(&mut self, (account, lane): LineKey, took: Duration) {
@@ -296,7 +318,7 @@ impl Lines {
             };
             self.messages -= 1;
             line.bytes -= letter.bytes();
-            if line.bytes < letter.most_backlog() / 2 {
+            if line.bytes < letter.payer.most_backlog() / 2 {
                 line.brakes.clear();
             }
             return (key, letter);
@@ -308,9 +330,11 @@ impl Letter {
     fn bytes(&self) -> usize {
         self.memory[0].as_ref().map_or(0, OwnedSemaphorePermit::num_permits)
     }
+}
 
-    fn most_backlog(&self) -> usize {
-        if self.payer.is_limited { LIMITED_BACKLOG_BYTES } else { BACKLOG_BYTES }
+impl Payer {
+    fn most_backlog(self) -> usize {
+        if self.is_limited { LIMITED_BACKLOG_BYTES } else { BACKLOG_BYTES }
     }
 }
 

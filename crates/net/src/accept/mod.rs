@@ -11,7 +11,9 @@ mod turns;
 
 use std::collections::{BTreeMap, HashMap};
 use std::convert::Infallible;
+use std::future::poll_fn;
 use std::net::SocketAddr;
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::time::{Duration, Instant};
@@ -46,6 +48,10 @@ const BETWEEN_WARNINGS: Duration = Duration::from_secs(10);
 pub trait Inbox: Send + Sync + 'static {
     /// Nothing more is read from that connection until this returns. `bytes` is the size on the wire.
     fn deliver(&self, from: Peer, message: Message, bytes: usize) -> impl Future<Output = ()> + Send;
+
+    /// A client's connection has stopped delivering for now, whatever it waits for. An inbox that gathers messages,
+    /// to treat them together, must pass them on.
+    fn flush(&self, _: Link) {}
 
     /// Who pays for this peer's connection and frames.
     fn account(&self, peer: Peer) -> Account {
@@ -201,8 +207,15 @@ impl<I: Inbox> Acceptor<I> {
                     outbox.charge_to(account);
                     self.turns.of(account, is_further)
                 };
+                let mut conversation =
+                    pin!(self.converse(connection, from, hello.lane, &outbox, path.as_ref()));
+                let flushing = poll_fn(|context| {
+                    let ended = conversation.as_mut().poll(context);
+                    self.inbox.flush(link);
+                    ended
+                });
                 let ended = tokio::select! {
-                    ended = in_turn(self.converse(connection, from, hello.lane, &outbox, path.as_ref()), turns) => ended,
+                    ended = in_turn(flushing, turns) => ended,
                     _ = displaced => Err(LinkError::Closed),
                 };
                 self.clients.remove(link);
