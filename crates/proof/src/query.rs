@@ -4,9 +4,11 @@
 //! lookup over those nodes.
 
 use std::io;
+use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use crate::map::Node;
 use crate::upload::{PartsPage, UploadId, UploadsPage};
 use crate::{Administrators, Ledger, Takeover, Verified, Version, VersionNumber, state};
 use crate::{
@@ -163,6 +165,11 @@ impl Query {
         }
     }
 
+    /// Whether it asks for one version of one file. Only the proof of such a query may leave out nodes.
+    pub fn is_of_one_version(&self) -> bool {
+        matches!(self, Self::Latest(_) | Self::Version(..))
+    }
+
     /// Whether a ring with this range may answer. Otherwise one that gave a file away could prove it absent.
     pub fn within(&self, range: &KeyRange) -> bool {
         match self {
@@ -186,6 +193,16 @@ impl Query {
 impl Verified<Certificate> {
     /// What the certified state says to `query`. A query outside the head's range is invalid.
     pub fn lookup(&self, query: &Query, proof: &Proof) -> Result<Verified<Found>, Invalid> {
-        state::verify(&self.head, query, proof).map(Verified)
+        Ok(self.lookup_holding(query, proof, &[])?.0)
+    }
+
+    /// As [`Self::lookup`], for a proof that leaves out the `held` nodes. Also gives all the nodes of the whole proof.
+    pub fn lookup_holding(
+        &self,
+        query: &Query,
+        proof: &Proof,
+        held: &[Arc<Node>],
+    ) -> Result<(Verified<Found>, Vec<Arc<Node>>), Invalid> {
+        state::verify(&self.head, query, proof, held).map(|(found, visited)| (Verified(found), visited))
     }
 }

@@ -8,6 +8,8 @@ pub mod reply;
 pub mod ring;
 pub mod tree;
 
+use std::time::Duration;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use keel_proof::content::{CHUNK_BYTES, Slice};
 use keel_proof::{Blob, Entry};
@@ -92,6 +94,12 @@ impl Message {
             }
             _ => &[],
         }
+    }
+
+    /// How long the message may wait for its turn, if its sender loses interest after a while.
+    pub fn patience(&self) -> Option<Duration> {
+        let Self::Tree(ToTree::Read(read)) = self else { return None };
+        Some(Duration::from_millis(read.patience_ms.into()))
     }
 
     /// For a read of a chunk: its tag, and the most content that the reply can hold.

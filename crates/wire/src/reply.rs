@@ -2,7 +2,9 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use keel_proof::content::Slice;
-use keel_proof::{Answer, Epoch, Freshness, Hash, Head, Proof, Receipt, Seal, Succession, Time, View};
+use keel_proof::{
+    Answer, Certificate, Epoch, Freshness, Hash, Head, Proof, Receipt, Seal, Succession, Time, View,
+};
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Reply {
@@ -35,6 +37,13 @@ pub enum Reply {
     /// To an operator.
     Report(Box<crate::admin::Report>),
     Holdings(crate::admin::Holdings),
+    /// To a plain read of one version: an answer without the parts that the read named as held.
+    Abridged {
+        /// `None` for the held one.
+        certificate: Option<Certificate>,
+        proof: Proof,
+        slice: Option<Slice>,
+    },
 }
 
 /// One server's word for why it gives no answer. It is never an outcome.

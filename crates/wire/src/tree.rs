@@ -5,10 +5,14 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use keel_proof::content::ChunkId;
 use keel_proof::limits::INLINE_BYTES;
+use keel_proof::map::NodeId;
 use keel_proof::{Attestation, Blob, Block, Certificate, Epoch, Hash, Height, Pass, Query, RingId};
 use keel_proof::{Succession, Time};
 
 use crate::{Lane, Tag};
+
+/// Enough for two paths in a map of any size.
+pub const MOST_HELD_NODES: usize = 32;
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum ToTree {
@@ -53,6 +57,19 @@ pub struct Read {
     pub query: Query,
     /// Send these bytes of the version found too, if its content is a single chunk.
     pub span: Option<Span>,
+    /// For how long the client wants the answer. A server drops a read that has waited longer for its turn. This is
+    /// not a time of day, since the two clocks may differ by more.
+    pub patience_ms: u16,
+    pub held: Held,
+}
+
+/// What the client has from earlier answers, which a server may leave out of this one.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Held {
+    /// The head whose certificate the client has checked.
+    pub head: Option<(Epoch, Height)>,
+    /// At most [`MOST_HELD_NODES`].
+    pub nodes: Vec<NodeId>,
 }
 
 /// The bytes from `start` up to, and not including, `end`, as far as they exist.

@@ -4,7 +4,7 @@
 use keel_proof::*;
 use keel_wire::reply::{Declined, Reply};
 use keel_wire::ring::{Asker, ToMember, ToRing, Vote};
-use keel_wire::tree::{Read, Span, ToTree};
+use keel_wire::tree::{Held, Read, Span, ToTree};
 use keel_wire::{Message, Tag, VERSION};
 
 /// `fields` are in hex, and `07*32` stands for a byte 32 times.
@@ -48,11 +48,13 @@ fn a_fresh_read() {
         nonce: Some(Hash([8; 32])),
         query: Query::Latest(Key::new(ProjectId(9), "a")),
         span: Some(Span { start: 10, end: 11 }),
+        patience_ms: 12,
+        held: Held { head: Some((Epoch(13), Height(14))), nodes: vec![map::NodeId::of(&Hash([15; 32]))] },
     };
     assert_bytes(
         Message::Tree(ToTree::Read(Box::new(read))),
         "01 00  01 00*7 02*32 03*64  04 00*7 05 00*7 06 00*7 07 00*7  01 08*32  00 09 00*15 01 00*3 61
-         01 0a 00*7 0b 00*7",
+         01 0a 00*7 0b 00*7  0c 00  01 0d 00*7 0e 00*7  01 00*3 0f*16",
     );
 }
 

@@ -46,7 +46,11 @@ impl Default for ReplayOld {
 }
 
 impl Tactic for ReplayOld {
-    fn incoming(&mut self, scene: &mut Scene, from: Peer, message: Message) -> Option<Message> {
+    fn incoming(&mut self, scene: &mut Scene, from: Peer, mut message: Message) -> Option<Message> {
+        // Only a whole answer can be replayed to another reader.
+        if let Message::Tree(ToTree::Read(read)) = &mut message {
+            read.held = Default::default();
+        }
         if let Message::Tree(ToTree::Read(read)) = &message
             && let Some(reply) = self.old_reply(scene, from, read)
         {

@@ -11,7 +11,7 @@ use keel_proof::{Height, Query, RingId, ServerId, Time};
 use keel_wire::depot::ToDepot;
 use keel_wire::reply::Reply;
 use keel_wire::ring::ToRing;
-use keel_wire::tree::{Read, ToTree};
+use keel_wire::tree::{Held, Read, ToTree};
 use keel_wire::{Message, Tag};
 
 use super::{Call, Operation, Output};
@@ -60,7 +60,20 @@ impl Introductions {
         *due = now + RETRY;
         let (tag, pass, floor, not_before) = (INTRODUCTION, call.session.pass(), Height(0), Time(0));
         let query = Query::Right(project, pass.user);
-        let read = Read { tag, pass, ring, epoch, floor, not_before, nonce: None, query, span: None };
+        let (patience_ms, held) = (RETRY.as_millis() as u16, Held::default());
+        let read = Read {
+            tag,
+            pass,
+            ring,
+            epoch,
+            floor,
+            not_before,
+            nonce: None,
+            query,
+            span: None,
+            patience_ms,
+            held,
+        };
         Some(Output::Send(*server, Message::Tree(ToTree::Read(Box::new(read)))))
     }
 

@@ -14,6 +14,7 @@ use super::content::Detours;
 use super::gate::Gate;
 use super::lateness::Slack;
 use super::overtaken::Overtaken;
+use super::proof_cache::ProofCache;
 use super::route::Route;
 use super::{Floor, Session};
 use crate::{Error, Trouble};
@@ -35,6 +36,7 @@ pub struct Knowledge {
     /// By ring, and by whether the reads are fresh: a server may be good for one kind and not the other.
     routes: BTreeMap<(RingId, bool), Route>,
     pub(super) servers: Servers,
+    pub(super) proofs: ProofCache,
     /// How much longer than the network a save may take before it is late.
     pub(crate) save_slack: Slack,
     pub(super) overtaken: Overtaken,
@@ -88,6 +90,7 @@ impl Knowledge {
             in_use: BTreeSet::from([RingId::CATALOG]),
             routes: BTreeMap::new(),
             servers: Servers::default(),
+            proofs: ProofCache::default(),
             save_slack: Slack::for_saves(),
             overtaken: Overtaken::default(),
             poor_relays: BanList::default(),
@@ -125,6 +128,8 @@ impl Knowledge {
         }
         self.directory = directory;
         self.routes.clear();
+        // The catalog may have disowned the signers of a cached certificate.
+        self.proofs = ProofCache::default();
         for id in Vec::from_iter(self.rings.iter().filter(|(_, ring)| !ring.disowned).map(|(id, _)| *id)) {
             self.adopt_offshoots(id, Epoch(0));
         }

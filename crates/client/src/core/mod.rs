@@ -12,6 +12,7 @@ mod introduction;
 mod knowledge;
 mod lateness;
 mod overtaken;
+mod proof_cache;
 mod read;
 mod reroute;
 mod route;

@@ -3,17 +3,20 @@
 //! The floor, the oldest stamp and the nonce are fixed when the read begins. Servers are told all
 //! three, so an answer that falls short of one is a lie.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use keel_proof::content::Slice;
 use keel_proof::limits::OUTCOME_RETENTION;
+use keel_proof::map::Node;
 use keel_proof::{Answer, Blob, Epoch, Found, Freshness, Hash, Invalid, Key, Query};
-use keel_proof::{RingId, ServerId, Time, Version};
+use keel_proof::{Proof, RingId, ServerId, Time, Version};
 use keel_wire::Message;
 use keel_wire::reply::{Declined, Reply};
 use keel_wire::tree::{self, Span, ToTree};
 
 use super::errand::Turn;
+use super::proof_cache::CachedParts;
 use super::search::{Question, Search};
 use super::{Done, Floor, Reading, Recency, Session};
 use crate::{Account, Certified, Error, Ticket, Trouble};
@@ -30,6 +33,7 @@ pub(crate) struct Read {
     floor: Floor,
     not_before: Time,
     nonce: Option<Hash>,
+    cached: CachedParts,
 }
 
 impl Read {
@@ -51,7 +55,12 @@ impl Read {
         };
         let floor = session.floor(ring);
         let known = turn.knowledge.committee(ring).epoch;
-        let read = Self { session, ring, key, query, span, known, floor, not_before, nonce };
+        let cached = if nonce.is_none() {
+            turn.knowledge.proofs.parts_for(ring, &query)
+        } else {
+            CachedParts::default()
+        };
+        let read = Self { session, ring, key, query, span, known, floor, not_before, nonce, cached };
         Ok(Search::new(read, ring, nonce.is_some()))
     }
 
@@ -62,6 +71,7 @@ impl Read {
         query: &Query,
         answer: Answer,
         freshness: Option<Freshness>,
+        left_out: &[Arc<Node>],
     ) -> Result<Certified<Found>, Trouble> {
         let certificate = turn.certificate(self.ring, self.known, &answer)?;
         let head = &certificate.head;
@@ -81,13 +91,29 @@ impl Read {
             turn.knowledge.verifier().freshness(committee, &certificate, nonce, &freshness)?;
             age = Duration::ZERO;
         }
-        let value = certificate.lookup(query, &answer.proof)?.into_inner();
+        let (value, visited) = certificate.lookup_holding(query, &answer.proof, left_out)?;
         // ⚠ Both halves of a split hold outcomes and rights, but only the key's own half has the latest.
         // ⚠ A head from before a split speaks for both halves, and the user may have seen more of the other.
         if !head.range.contains(&self.key) || turn.knowledge.is_divided(&head.range) {
             return Err(Trouble::Retired);
         }
-        Ok(Certified { value, certificate, proof: answer.proof, age, server })
+        let proof = Proof(visited.iter().map(|node| node.bytes().clone()).collect());
+        turn.knowledge.proofs.keep(query, &certificate, visited);
+        Ok(Certified { value: value.into_inner(), certificate, proof, age, server })
+    }
+
+    fn finish(
+        &self,
+        turn: &Turn,
+        answer: Certified<Found>,
+        slice: Option<Slice>,
+    ) -> Result<Result<Done, Error>, Trouble> {
+        let (found, evidence) = answer.split();
+        let bytes = self.bytes(&found, slice)?;
+        Ok(self.witness(turn, &evidence).and_then(|()| match self.query {
+            Query::Outcome(request) => recalled(Ticket::new(&self.key, request), &found, evidence),
+            _ => Ok(Done::Read(evidence.with(Reading { found, bytes }))),
+        }))
     }
 
     /// Raises the user's floor, unless the ring has lost what it stood on.
@@ -115,7 +141,7 @@ impl Read {
 }
 
 impl Question for Read {
-    fn message(&self, turn: &Turn) -> Message {
+    fn message(&self, turn: &Turn, patience: Duration) -> Message {
         Message::Tree(ToTree::Read(Box::new(tree::Read {
             tag: turn.tag,
             pass: self.session.pass(),
@@ -126,18 +152,23 @@ impl Question for Read {
             nonce: self.nonce,
             query: self.query.clone(),
             span: self.span,
+            patience_ms: patience.as_millis().try_into().unwrap_or(u16::MAX),
+            held: self.cached.names(),
         })))
     }
 
     fn judge(&self, turn: &mut Turn, from: ServerId, reply: Reply) -> Result<Result<Done, Error>, Trouble> {
         match reply {
             Reply::Answer { answer, freshness, slice } => {
-                let (found, evidence) = self.verify(turn, from, &self.query, answer, freshness)?.split();
-                let bytes = self.bytes(&found, slice)?;
-                Ok(self.witness(turn, &evidence).and_then(|()| match self.query {
-                    Query::Outcome(request) => recalled(Ticket::new(&self.key, request), &found, evidence),
-                    _ => Ok(Done::Read(evidence.with(Reading { found, bytes }))),
-                }))
+                let answer = self.verify(turn, from, &self.query, answer, freshness, &[])?;
+                self.finish(turn, answer, slice)
+            }
+            Reply::Abridged { certificate, proof, slice } => {
+                let certificate = certificate.or_else(|| self.cached.certificate.clone());
+                let certificate = certificate.ok_or(Invalid::Malformed("it has no certificate"))?;
+                let answer = Answer { successions: Vec::new(), certificate, proof };
+                let answer = self.verify(turn, from, &self.query, answer, None, &self.cached.nodes)?;
+                self.finish(turn, answer, slice)
             }
             Reply::Denied { answer, freshness } => {
                 let project =
@@ -148,7 +179,7 @@ impl Question for Read {
                     return Err(Trouble::Declined(Declined::Behind(None)));
                 }
                 let right = Query::Right(project, self.session.user());
-                let denial = self.verify(turn, from, &right, answer, freshness)?;
+                let denial = self.verify(turn, from, &right, answer, freshness, &[])?;
                 if denial.value != Found::Right(None) {
                     return Err(Invalid::Malformed("it denies a right that its proof shows").into());
                 }

@@ -29,7 +29,9 @@ use crate::{Account, Error, Trouble};
 /// Between two rounds of the servers.
 const FIRST_PAUSE: Duration = Duration::from_millis(50);
 const LONGEST_PAUSE: Duration = Duration::from_secs(1);
-/// Of the slack, which doubles with each late server.
+/// How long a server may keep a read in its queue. By then the read has gone to another server, however busy the first is.
+const FIRST_PATIENCE: Duration = Duration::from_secs(1);
+/// Of that time and of the slack, which double with each late server.
 const MOST_DOUBLINGS: usize = 3;
 
 /// Enough to get past every server that a route has at the reader's own site.
@@ -39,7 +41,8 @@ const LONGEST_RETRY_PAUSE: Duration = Duration::from_secs(2);
 
 /// What any one server can answer, since the answer proves itself.
 pub(crate) trait Question: Send {
-    fn message(&self, turn: &Turn) -> Message;
+    /// `patience` is how long the message is worth keeping in a server's queue.
+    fn message(&self, turn: &Turn, patience: Duration) -> Message;
 
     /// The result that a reply proves, or else what is wrong with it.
     fn judge(&self, turn: &mut Turn, from: ServerId, reply: Reply) -> Result<Result<Done, Error>, Trouble>;
@@ -176,7 +179,7 @@ impl<Q: Question> Search<Q> {
         let probe = self.timer.is_none().then(|| route.probe(now, servers, urgency, choice.server)).flatten();
         for server in probe.into_iter().chain([choice.server]) {
             self.asked.push((server, now));
-            turn.send(server, self.question.message(turn));
+            turn.send(server, self.question.message(turn, FIRST_PATIENCE * self.patience()));
         }
         let (expected, slack) = (now + choice.network + self.allowance, choice.slack * self.patience());
         let hedges = &mut turn.knowledge.servers.hedges;

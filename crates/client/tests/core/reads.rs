@@ -117,6 +117,50 @@ fn every_forgery_is_caught_and_its_sender_shunned() {
     }
 }
 
+/// With the moment's certificate, or without.
+fn abridged(moment: &Moment, read: &Read, has_certificate: bool, bytes: &[u8]) -> Reply {
+    Reply::Abridged {
+        certificate: has_certificate.then(|| moment.certificate.clone()),
+        proof: moment.proof_without(&read.query, &read.held.nodes),
+        slice: Some(Slice(bytes.to_vec().into())),
+    }
+}
+
+#[test]
+fn a_second_read_needs_nothing_that_the_first_brought_and_still_has_whole_evidence() {
+    let (ring, _, two, mut stage) = two_versions();
+    stage.read_from(&two, &ring, b"two");
+    let (server, read) = stage.read(&ring, PLAIN);
+    assert_eq!(read.held.head, Some((Epoch(0), two.certificate.head.height)));
+    assert_eq!(two.proof_without(&read.query, &read.held.nodes), Proof::default());
+    stage.reply(server, abridged(&two, &read, false, b"two"));
+    let Some(Ok(Done::Read(reading))) = stage.result() else { panic!("no answer") };
+    assert_eq!(reading.evidence(), (two.certificate.clone(), two.answer(&read.query).proof));
+}
+
+#[test]
+fn cached_nodes_cannot_stand_in_for_newer_ones() {
+    let (mut ring, _, two, mut stage) = two_versions();
+    stage.read_from(&two, &ring, b"two");
+    let three = ring.save("a", b"three");
+    let (liar, _) = stage.read(&ring, PLAIN);
+    let (certificate, slice) = (Some(three.certificate.clone()), Some(Slice(b"two".to_vec().into())));
+    let (next, read) = stage.catches(liar, Reply::Abridged { certificate, proof: Proof::default(), slice });
+    stage.reply(next, abridged(&three, &read, true, b"three"));
+    assert_eq!(stage.bytes(), b"three");
+}
+
+#[test]
+fn a_cached_head_does_not_answer_a_fresh_read_or_one_that_it_is_too_old_for() {
+    for recency in [Recency::Fresh, PLAIN] {
+        let (ring, _, two, mut stage) = two_versions();
+        stage.read_from(&two, &ring, b"two");
+        stage.pass(Duration::from_secs(6));
+        let (server, read) = stage.read(&ring, recency);
+        stage.catches(server, abridged(&two, &read, recency == Recency::Fresh, b"two"));
+    }
+}
+
 #[test]
 fn a_read_never_goes_backward() {
     let (ring, one, two, mut stage) = two_versions();

@@ -187,6 +187,10 @@ impl Moment {
         Answer { successions: self.successions.clone(), certificate: self.certificate.clone(), proof }
     }
 
+    pub fn proof_without(&self, query: &Query, held: &[map::NodeId]) -> Proof {
+        self.state.prove_without(&self.committee.range, query, held).unwrap().1
+    }
+
     /// 2f+1 members' word that they stand at this head.
     pub fn freshness(&self, nonce: Hash) -> Freshness {
         let (nonce, mut paths) = merkle_paths(&[nonce]);

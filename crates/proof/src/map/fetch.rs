@@ -1,9 +1,9 @@
-//! The three ways for a lookup to get its nodes: to read, to prove, and to verify.
+//! The ways for a lookup to get its nodes: to read, to prove, to verify, and to see which nodes a cache has.
 
 use std::sync::Arc;
 
-use super::{Link, MissingNode, Node, NodeSource};
-use crate::{Blob, Proof};
+use super::{Link, MissingNode, Node, NodeId, NodeSource};
+use crate::{Blob, Hash, Proof};
 
 pub(crate) trait Fetch {
     fn fetch(&mut self, link: &Link) -> Result<Arc<Node>, MissingNode>;
@@ -15,43 +15,67 @@ impl Fetch for &dyn NodeSource {
     }
 }
 
-/// Keeps the bytes of each node that it fetches.
+/// Keeps the bytes of each node that it fetches, but for the nodes that the verifier holds.
 pub(crate) struct Recorder<'a> {
     nodes: &'a dyn NodeSource,
+    held: &'a [NodeId],
     pub(crate) proof: Proof,
 }
 
 impl<'a> Recorder<'a> {
-    pub(super) fn new(nodes: &'a dyn NodeSource) -> Self {
-        Self { nodes, proof: Proof(Vec::with_capacity(12)) }
+    pub(super) fn new(nodes: &'a dyn NodeSource, held: &'a [NodeId]) -> Self {
+        Self { nodes, held, proof: Proof(Vec::with_capacity(12)) }
     }
 }
 
 impl Fetch for Recorder<'_> {
     fn fetch(&mut self, link: &Link) -> Result<Arc<Node>, MissingNode> {
         let node = link.load(self.nodes)?;
-        self.proof.0.push(node.bytes().clone());
+        if !self.held.contains(&NodeId::of(&link.hash)) {
+            self.proof.0.push(node.bytes().clone());
+        }
         Ok(node)
     }
 }
 
-/// Hands out a proof's nodes in turn, each only if it has the hash asked for. None is used twice, so the
-/// work is in proportion to the proof, whatever is in it.
-pub(crate) struct Replay<'a>(std::slice::Iter<'a, Blob>);
+/// Hands out a held node if that has the hash asked for, and otherwise the proof's next node, if that has. No node
+/// of the proof is used twice, so without held nodes the work is in proportion to the proof, whatever is in it.
+pub(crate) struct Replay<'a> {
+    proof: std::slice::Iter<'a, Blob>,
+    held: &'a [Arc<Node>],
+    pub(crate) visited: Vec<Arc<Node>>,
+}
 
 impl<'a> Replay<'a> {
-    pub(crate) fn new(proof: &'a Proof) -> Self {
-        Self(proof.0.iter())
+    pub(crate) fn new(proof: &'a Proof, held: &'a [Arc<Node>]) -> Self {
+        Self { proof: proof.0.iter(), held, visited: Vec::with_capacity(12) }
     }
 
     pub(crate) fn is_spent(&self) -> bool {
-        self.0.as_slice().is_empty()
+        self.proof.as_slice().is_empty()
     }
 }
 
 impl Fetch for Replay<'_> {
     fn fetch(&mut self, link: &Link) -> Result<Arc<Node>, MissingNode> {
-        let node = self.0.next().and_then(|bytes| Node::decode(bytes.clone()).ok());
-        node.filter(|node| node.hash() == link.hash).map(Arc::new).ok_or(MissingNode(link.hash))
+        let held = self.held.iter().find(|node| node.hash() == link.hash).cloned();
+        let node = held.or_else(|| Node::decode(self.proof.next()?.clone()).ok().map(Arc::new));
+        let node = node.filter(|node| node.hash() == link.hash).ok_or(MissingNode(link.hash))?;
+        self.visited.push(Arc::clone(&node));
+        Ok(node)
+    }
+}
+
+/// Takes nodes from a cache, and keeps a list of them.
+pub(crate) struct Trail<C> {
+    pub(crate) cache: C,
+    pub(crate) visited: Vec<Arc<Node>>,
+}
+
+impl<C: Fn(&Hash) -> Option<Arc<Node>>> Fetch for Trail<C> {
+    fn fetch(&mut self, link: &Link) -> Result<Arc<Node>, MissingNode> {
+        let node = (self.cache)(&link.hash).ok_or(MissingNode(link.hash))?;
+        self.visited.push(Arc::clone(&node));
+        Ok(node)
     }
 }

@@ -23,9 +23,9 @@ use crate::Hash;
 
 pub(crate) use cursor::{Cursor, Reader};
 pub(crate) use editor::Editor;
-pub(crate) use fetch::{Fetch, Recorder, Replay};
+pub(crate) use fetch::{Fetch, Recorder, Replay, Trail};
 pub use flush::each_hash;
-pub use node::Node;
+pub use node::{Node, NodeId};
 pub use source::{MemoryNodes, MissingNode, NodeSource};
 
 /// The most entries in a node.
@@ -63,8 +63,8 @@ impl Map {
     }
 
     /// A reader that keeps what it fetches, as a proof.
-    pub(crate) fn prover(&self) -> Reader<Recorder<'_>> {
-        Reader::new(self.root.clone(), Recorder::new(&*self.nodes))
+    pub(crate) fn prover<'a>(&'a self, held: &'a [NodeId]) -> Reader<Recorder<'a>> {
+        Reader::new(self.root.clone(), Recorder::new(&*self.nodes, held))
     }
 }
 

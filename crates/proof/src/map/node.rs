@@ -13,6 +13,8 @@ use std::ops::Range;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, PoisonError, RwLock, RwLockReadGuard};
 
+use borsh::{BorshDeserialize, BorshSerialize};
+
 use super::{FANOUT, Link};
 use crate::{Blob, Hash, Invalid};
 
@@ -27,6 +29,17 @@ pub struct Node {
     /// The children that may not be on disk yet, by index. Emptied by a flush.
     held: RwLock<Vec<Option<Arc<Node>>>>,
     flushed: AtomicBool,
+}
+
+/// Half of a node's hash, by which a reader says that it holds the node. Nothing is believed on an id: if two nodes
+/// had the same, a proof would fail.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub struct NodeId(u128);
+
+impl NodeId {
+    pub fn of(hash: &Hash) -> Self {
+        Self(u128::from_le_bytes(*hash.0.first_chunk().expect("a hash has 32 bytes")))
+    }
 }
 
 /// Where each entry starts, and where the last one ends.

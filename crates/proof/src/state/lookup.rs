@@ -60,7 +60,7 @@ fn members(map: &mut Reader<impl Fetch>, project: ProjectId, from: &PublicKey) -
 }
 
 /// Numbers run from 1 without a gap, so one below the latest that is not in the history was there once.
-fn version(map: &mut Reader<impl Fetch>, key: &Key, number: VersionNumber) -> Lookup<Found> {
+pub(super) fn version(map: &mut Reader<impl Fetch>, key: &Key, number: VersionNumber) -> Lookup<Found> {
     match latest(map, key)? {
         Some(latest) if (1..latest.number.0).contains(&number.0) => {
             let old =

@@ -15,7 +15,7 @@ mod uploads;
 use std::sync::Arc;
 
 use crate::catalog::{LAYOUT, Record};
-use crate::map::{Link, Map, MissingNode, NodeSource, Reader, Replay};
+use crate::map::{Link, Map, MissingNode, Node, NodeId, NodeSource, Reader, Replay, Trail};
 use crate::{Found, Hash, Head, Invalid, Key, KeyRange, Outcome, ProjectId, Proof, PublicKey, Query};
 use crate::{Listed, RequestKey, Right, RingId, Version};
 
@@ -49,7 +49,17 @@ impl State {
 
     /// No verifier accepts the proof unless the query is [`Query::within`] the range.
     pub fn prove(&self, range: &KeyRange, query: &Query) -> Result<(Found, Proof), MissingNode> {
-        let mut reader = self.0.prover();
+        self.prove_without(range, query, &[])
+    }
+
+    /// As [`Self::prove`], leaving out the nodes that the verifier holds.
+    pub fn prove_without(
+        &self,
+        range: &KeyRange,
+        query: &Query,
+        held: &[NodeId],
+    ) -> Result<(Found, Proof), MissingNode> {
+        let mut reader = self.0.prover(held);
         let found = lookup::answer(&mut reader, range, query)?;
         Ok((found, reader.into_inner().proof))
     }
@@ -100,12 +110,32 @@ impl State {
     }
 }
 
-/// Runs the lookup that [`State::prove`] ran, over the proof's nodes alone.
-pub(crate) fn verify(head: &Head, query: &Query, proof: &Proof) -> Result<Found, Invalid> {
+/// Runs the lookup that [`State::prove_without`] ran, over the proof's nodes and the held ones alone. Also gives the
+/// nodes that it visited.
+pub(crate) fn verify(
+    head: &Head,
+    query: &Query,
+    proof: &Proof,
+    held: &[Arc<Node>],
+) -> Result<(Found, Vec<Arc<Node>>), Invalid> {
     if !query.within(&head.range) {
         return Err(Invalid::Range);
     }
-    let mut reader = Reader::new(Link::stored(head.root), Replay::new(proof));
+    // A scan could visit held nodes any number of times, in a graph that liars had certified.
+    let held = if query.is_of_one_version() { held } else { &[] };
+    let mut reader = Reader::new(Link::stored(head.root), Replay::new(proof, held));
     let found = lookup::answer(&mut reader, &head.range, query).ok();
-    found.filter(|_| reader.into_inner().is_spent()).ok_or(Invalid::Proof)
+    let replay = reader.into_inner();
+    Ok((found.filter(|_| replay.is_spent()).ok_or(Invalid::Proof)?, replay.visited))
+}
+
+/// The nodes that a query for one version visits under `root`, up to the first that `cache` lacks.
+pub fn path_among(root: Hash, query: &Query, cache: impl Fn(&Hash) -> Option<Arc<Node>>) -> Vec<Arc<Node>> {
+    let mut reader = Reader::new(Link::stored(root), Trail { cache, visited: Vec::with_capacity(12) });
+    match query {
+        Query::Latest(key) => _ = lookup::latest(&mut reader, key),
+        Query::Version(key, number) => _ = lookup::version(&mut reader, key, *number),
+        _ => {}
+    }
+    reader.into_inner().visited
 }

@@ -6,9 +6,9 @@
 use std::collections::VecDeque;
 
 use keel_machine::{Action, Event, Instant, Link, Part, Write};
-use keel_proof::content::{ChunkId, Slicer};
+use keel_proof::content::{ChunkId, Slice, Slicer};
 use keel_proof::limits::INLINE_BYTES;
-use keel_proof::{Answer, Blob, Freshness, Role, ServerId};
+use keel_proof::{Answer, Blob, Certificate, Freshness, Proof, Role, ServerId};
 use keel_wire::Tag;
 use keel_wire::reply::{Declined, Reply};
 use keel_wire::tree::{Purpose, Span, ToHolder};
@@ -42,7 +42,23 @@ pub struct Delivery {
     pub tag: Tag,
     pub span: Span,
     /// `None` for a read of a bare chunk.
-    pub answer: Option<(Answer, Option<Freshness>)>,
+    pub answer: Option<Proved>,
+}
+
+/// The evidence for an answer.
+pub enum Proved {
+    Whole(Answer, Option<Freshness>),
+    /// See [`Reply::Abridged`].
+    Abridged(Option<Certificate>, Proof),
+}
+
+impl Proved {
+    pub fn into_reply(self, slice: Option<Slice>) -> Reply {
+        match self {
+            Self::Whole(answer, freshness) => Reply::Answer { answer, freshness, slice },
+            Self::Abridged(certificate, proof) => Reply::Abridged { certificate, proof, slice },
+        }
+    }
 }
 
 impl Delivery {
@@ -54,7 +70,7 @@ impl Delivery {
     fn send(self, turn: &mut Turn, chunk: &Slicer) {
         let slice = chunk.cut(self.span.start..self.span.end);
         let reply = match self.answer {
-            Some((answer, freshness)) => Reply::Answer { answer, freshness, slice: Some(slice) },
+            Some(proved) => proved.into_reply(Some(slice)),
             None => Reply::Slice(slice),
         };
         turn.reply(self.link, self.tag, reply);

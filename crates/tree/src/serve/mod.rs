@@ -1,11 +1,11 @@
 //! Serves reads: checks the reader, waits for a head that is new enough, proves the answer, adds content.
 //!
 //! Honest servers serve a project only to its readers. The newest head always decides that, even when an older
-//! one is [`shown`], and a denial is proved like any answer.
+//! one is [`recent`] enough to prove the answer, and a denial is proved like any answer.
 
 mod content;
 mod fresh;
-mod shown;
+mod recent;
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -18,12 +18,12 @@ use keel_proof::map::MissingNode;
 use keel_proof::{Answer, Epoch, Found, Freshness, Head, Height, Invalid, Pass, ProjectId, PublicKey, Query};
 use keel_wire::Tag;
 use keel_wire::reply::{Declined, Reply};
-use keel_wire::tree::{Read, Span};
+use keel_wire::tree::{MOST_HELD_NODES, Read, Span};
 
 use crate::turn::Turn;
-use content::{Contents, Delivery};
+use content::{Contents, Delivery, Proved};
 use fresh::Rounds;
-use shown::Shown;
+use recent::{RecentHeads, name_of};
 
 /// How long a read waits for a head that is new enough, and how many may wait for one or for a round.
 const HOLD: Duration = Duration::from_millis(500);
@@ -39,7 +39,7 @@ pub struct Reads {
     held: VecDeque<(Instant, Reader)>,
     /// Whether the head has moved since the last poll.
     advanced: bool,
-    shown: Shown,
+    recent: RecentHeads,
     /// The lowest floor of the reads that have been held since this was last taken.
     pub wanted: Option<Height>,
     pub rounds: Rounds,
@@ -64,13 +64,21 @@ pub struct ChunkRead {
 
 impl Reads {
     pub fn new() -> Self {
-        let (held, shown, rounds) = Default::default();
-        Self { held, advanced: false, shown, wanted: None, rounds, contents: Contents::new(), damaged: false }
+        let (held, recent, rounds) = Default::default();
+        Self {
+            held,
+            advanced: false,
+            recent,
+            wanted: None,
+            rounds,
+            contents: Contents::new(),
+            damaged: false,
+        }
     }
 
     pub fn on_read(&mut self, turn: &mut Turn, snapshot: &Snapshot, link: Link, read: Box<Read>) {
         let head = &snapshot.certificate.head;
-        if let Err(why) = check_pass(turn, link, &read.pass).and_then(|()| check_size(&read.query)) {
+        if let Err(why) = check_pass(turn, link, &read.pass).and_then(|()| check_size(&read)) {
             return turn.decline(link, read.tag, Declined::Invalid(head.epoch, why.to_string()));
         }
         let reader = Reader { link, read };
@@ -157,7 +165,7 @@ impl Reads {
         while let Some((_, reader)) = self.held.pop_front_if(|(until, _)| turn.passed(*until)) {
             reader.decline(turn, behind());
         }
-        self.shown.expire(turn.now.instant);
+        self.recent.expire(turn.now.instant);
         let Some(snapshot) = snapshot else { return self.rounds.abandon(turn) };
         if std::mem::take(&mut self.advanced) {
             self.release(turn, snapshot);
@@ -200,7 +208,13 @@ impl Reads {
             turn.reply(link, tag, Reply::Denied { answer, freshness });
             return Ok(());
         }
-        let (found, answer) = self.prove_to(turn, link, snapshot, read)?;
+        let (found, proved) = if freshness.is_none() && may_abridge(read, snapshot) {
+            self.prove_abridged(turn, snapshot, read)?
+        } else {
+            let (found, answer) = prove(snapshot, epoch, query)?;
+            (found, Proved::Whole(answer, freshness))
+        };
+        self.recent.note(turn.now.instant, snapshot);
         if is_administrator {
             turn.recognise(link, KnownUser::alone(read.pass.user));
         } else if let Some(project) = query.project()
@@ -211,37 +225,42 @@ impl Reads {
         let content = if let Found::Version(Some(version)) = found { version.content } else { None };
         match (project, content.filter(|content| content.depth == 0), read.span) {
             (Some(project), Some(content), Some(span)) => {
-                let delivery = Delivery { link, tag, span, answer: Some((answer, freshness)) };
+                let delivery = Delivery { link, tag, span, answer: Some(proved) };
                 if span.start < span.end.min(content.size) {
                     self.contents.deliver(turn, ChunkId { project, hash: content.root }, delivery);
                 } else {
                     delivery.send_nothing(turn);
                 }
             }
-            _ => turn.reply(link, tag, Reply::Answer { answer, freshness, slice: None }),
+            _ => turn.reply(link, tag, proved.into_reply(None)),
         }
         Ok(())
     }
 
-    /// Under the head that the link was shown last if that will do, and else under the newest.
-    fn prove_to(
+    /// Under the head that the client holds if that will do, and else under the newest.
+    fn prove_abridged(
         &mut self,
         turn: &Turn,
-        link: Link,
         newest: &Snapshot,
         read: &Read,
-    ) -> Result<(Found, Answer), MissingNode> {
-        self.shown.expire(turn.now.instant);
-        if let (Query::Latest(key), None) = (&read.query, read.nonce)
-            && let Some(shown) = self.shown.before(link, newest)
-            && accepts(read, &shown.certificate.head)
-            && let Ok((found, answer)) = prove(shown, read.epoch, &read.query)
+    ) -> Result<(Found, Proved), MissingNode> {
+        self.recent.expire(turn.now.instant);
+        let prove = |snapshot: &Snapshot| {
+            snapshot.state.prove_without(&snapshot.certificate.head.range, &read.query, &read.held.nodes)
+        };
+        // Readers refuse the head that split a ring, once they know of the halves. So the epoch must be the newest.
+        let older = read.held.head.filter(|held| *held < name_of(newest) && held.0 == read.epoch);
+        if let Query::Latest(key) = &read.query
+            && let Some(older) = older.and_then(|held| self.recent.get(held))
+            && accepts(read, &older.certificate.head)
+            && let Ok((found, proof)) = prove(older)
             && found == Found::Version(newest.state.latest(key)?)
         {
-            return Ok((found, answer));
+            return Ok((found, Proved::Abridged(None, proof)));
         }
-        self.shown.note(link, newest);
-        prove(newest, read.epoch, &read.query)
+        let (found, proof) = prove(newest)?;
+        let certificate = (read.held.head != Some(name_of(newest))).then(|| (*newest.certificate).clone());
+        Ok((found, Proved::Abridged(certificate, proof)))
     }
 
     fn fail(&mut self, turn: &mut Turn, link: Link, tag: Tag) {
@@ -258,6 +277,13 @@ impl Reader {
 
 fn accepts(read: &Read, head: &Head) -> bool {
     head.height >= read.floor && head.time >= read.not_before
+}
+
+/// An abridged answer has no room for successions, so the client must know the newest epoch.
+fn may_abridge(read: &Read, newest: &Snapshot) -> bool {
+    read.held.head.is_some()
+        && read.query.is_of_one_version()
+        && read.epoch == newest.lineage.committee().epoch
 }
 
 fn check_pass(turn: &mut Turn, link: Link, pass: &Pass) -> Result<(), Invalid> {
@@ -282,8 +308,9 @@ fn is_known(snapshot: &Snapshot, read: &Read, found: &Found) -> Result<bool, Mis
     })
 }
 
-fn check_size(query: &Query) -> Result<(), Invalid> {
-    let fits = borsh::object_length(query).is_ok_and(|bytes| bytes <= QUERY_BYTES);
+fn check_size(read: &Read) -> Result<(), Invalid> {
+    let fits = borsh::object_length(&read.query).is_ok_and(|bytes| bytes <= QUERY_BYTES)
+        && read.held.nodes.len() <= MOST_HELD_NODES;
     fits.then_some(()).ok_or(Invalid::Malformed("a query is too long"))
 }
 

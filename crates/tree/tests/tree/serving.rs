@@ -5,7 +5,7 @@ use keel_proof::content::ChunkId;
 use keel_proof::*;
 use keel_wire::reply::{Declined, Reply};
 use keel_wire::ring::ToRing;
-use keel_wire::tree::{Read, Span, ToHolder, ToTree};
+use keel_wire::tree::{Held, Read, Span, ToHolder, ToTree};
 use keel_wire::{Message, Tag};
 
 use crate::ring::key;
@@ -80,37 +80,42 @@ fn a_read_waits_briefly_for_its_floor() {
     assert!(matches!(world.read(server, &read), Reply::Declined(Declined::Behind(Some(_)))));
 }
 
-#[test]
-fn a_link_is_shown_a_new_head_only_when_a_read_needs_it() {
-    let mut world = with_file(1);
-    let server = world.ranked(HOME)[0];
-    let mut read_after_saving = |path, to_the_floor| {
-        world.save(path, b"later");
-        world.run(ms(30));
-        let newest = world.ring.height();
-        let read = Read { floor: if to_the_floor { newest } else { Height(0) }, ..world.reading("a") };
-        let Reply::Answer { answer, .. } = world.read(server, &read) else { panic!("no answer") };
-        newest.0 - answer.certificate.head.height.0
-    };
-    let behind = [("b", false), ("b", false), ("a", false), ("a", false), ("b", false), ("b", true)]
-        .map(|(path, to_the_floor)| read_after_saving(path, to_the_floor));
-    assert_eq!(behind, [0, 1, 0, 0, 1, 0]);
-
-    world.save("b", b"last");
-    world.run(ms(300));
-    assert!(world.is_current(server));
+/// Reads "a" for a client that holds this head. Gives the head that the answer is under.
+fn head_after(world: &mut World, server: ServerId, held: (Epoch, Height), floor: Height) -> (Epoch, Height) {
+    let (epoch, nodes) = (world.ring.lineage.committee().epoch, Vec::new());
+    let read = Read { epoch, floor, held: Held { head: Some(held), nodes }, ..world.reading("a") };
+    let Reply::Abridged { certificate, .. } = world.read(server, &read) else { panic!("no abridged answer") };
+    certificate.map_or(held, |it| (it.head.epoch, it.head.height))
 }
 
 #[test]
-fn a_link_is_not_shown_the_head_that_ended_an_epoch_once_the_next_has_one() {
+fn a_client_is_sent_a_new_head_only_when_a_read_needs_it() {
+    let mut world = with_file(1);
+    let (server, mut held) = (world.ranked(HOME)[0], (Epoch(0), Height(0)));
+    let mut read_after_saving = |path, to_the_floor, wait| {
+        world.save(path, b"later");
+        world.run(ms(wait));
+        let newest = world.ring.height();
+        held = head_after(&mut world, server, held, if to_the_floor { newest } else { Height(0) });
+        newest.0 - held.1.0
+    };
+    let behind = [("b", false), ("b", false), ("a", false), ("a", false), ("b", false), ("b", true)]
+        .map(|(path, to_the_floor)| read_after_saving(path, to_the_floor, 30));
+    assert_eq!(behind, [0, 1, 0, 0, 1, 0]);
+    assert_eq!(read_after_saving("b", false, 300), 0);
+}
+
+#[test]
+fn a_client_is_not_answered_under_the_head_that_ended_an_epoch_once_the_next_has_one() {
     let mut world = with_file(1);
     let server = world.ranked(HOME)[0];
     world.rekey(ServerId(1));
     world.run(ms(30));
-    assert_eq!(world.served(server), Some(world.ring.height()));
+    let handover = head_after(&mut world, server, (Epoch(0), Height(0)), Height(0));
+    assert_eq!(handover, (Epoch(0), world.ring.height()));
     world.save("b", b"later");
     world.run(ms(30));
-    assert_eq!(world.served(server), Some(world.ring.height()));
+    assert_eq!(head_after(&mut world, server, handover, Height(0)), (Epoch(1), world.ring.height()));
 }
 
 #[test]

@@ -373,6 +373,8 @@ impl World {
             nonce: None,
             query: Query::Latest(self.file(path)),
             span: Some(Span { start: 0, end: u64::MAX }),
+            patience_ms: 1000,
+            held: Default::default(),
         }
     }
 

@@ -1,6 +1,7 @@
 //! The messages.
 
 use keel_proof::content::Slice;
+use keel_proof::map::NodeId;
 use keel_proof::{Epoch, Proof, Query, ServerId};
 use keel_wire::admin::{Activity, Instruction};
 use keel_wire::depot::*;
@@ -83,6 +84,8 @@ fn to_tree(pins: &mut Pins) {
         nonce: Some(HASH),
         query,
         span: Some(SPAN),
+        patience_ms: 1000,
+        held: Held { head: Some((EPOCH, HEIGHT)), nodes: vec![NodeId::of(&HASH)] },
     };
     pins.variants([
         ToTree::Read(Box::new(read)),
@@ -146,6 +149,11 @@ fn replies(pins: &mut Pins) {
         Reply::Declined(Declined::Busy),
         Reply::Report(Box::new(report())),
         Reply::Holdings(holdings()),
+        Reply::Abridged {
+            certificate: Some(answer().certificate),
+            proof: Proof(vec![blob()]),
+            slice: Some(Slice(blob())),
+        },
     ]);
     pins.variants([
         Declined::Busy,

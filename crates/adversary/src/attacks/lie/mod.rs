@@ -11,7 +11,7 @@ use keel_proof::{Claim, Hash, Query, Receipt};
 use keel_wire::depot::{Step, ToDepot, Uploader};
 use keel_wire::reply::{Declined, Reply};
 use keel_wire::ring::ToRing;
-use keel_wire::tree::{Span, ToTree};
+use keel_wire::tree::{Held, Span, ToTree};
 use keel_wire::{Message, Tag};
 
 use super::notebook::Notebook;
@@ -32,6 +32,10 @@ impl Tactic for Lie {
         let (tag, query, span) = match &mut message {
             Message::Tree(ToTree::Read(read)) => {
                 let question = (read.tag, read.query.clone(), read.span);
+                // A whole answer can be forged in more ways.
+                if scene.dice.one_in(2) {
+                    read.held = Held::default();
+                }
                 if scene.dice.one_in(8) && ask_something_else(&mut read.query) {
                     scene.acted();
                     return Some(message);

@@ -19,9 +19,12 @@ use crate::scene::Scene;
 
 pub(super) fn forge(scene: &mut Scene, question: Option<Question>, reply: &mut Reply) {
     match (reply, scene.dice.below(6)) {
-        (Reply::Answer { slice: Some(Slice(bytes)), .. }, 0) | (Reply::Slice(Slice(bytes)), _) => {
-            scene.dice.spoil(bytes)
-        }
+        (
+            Reply::Answer { slice: Some(Slice(bytes)), .. }
+            | Reply::Abridged { slice: Some(Slice(bytes)), .. },
+            0,
+        )
+        | (Reply::Slice(Slice(bytes)), _) => scene.dice.spoil(bytes),
         (Reply::Answer { freshness: Some(freshness), .. }, 1) => drop(freshness.attestations.pop()),
         (Reply::Answer { answer, .. } | Reply::Denied { answer, .. }, 2) => {
             spoil_proof(scene, &mut answer.proof)
@@ -29,6 +32,19 @@ pub(super) fn forge(scene: &mut Scene, question: Option<Question>, reply: &mut R
         (Reply::Answer { answer, slice, .. }, _) => {
             if question.and_then(|question| invent(scene, &question, answer, slice)).is_none() {
                 forge_certificate(scene, &mut answer.certificate, None);
+            }
+        }
+        (Reply::Abridged { certificate: certificate @ Some(_), .. }, 1) => *certificate = None,
+        (Reply::Abridged { certificate: Some(certificate), .. }, 2) => {
+            forge_certificate(scene, certificate, None)
+        }
+        (Reply::Abridged { proof, .. }, _) => {
+            let invented = question.and_then(|it| {
+                world(&KeyRange::born_in(it.query.project()?.born_in()), &it.query, refusal(&it.query))
+            });
+            match invented.filter(|_| scene.dice.one_in(2)) {
+                Some((_, forged)) => *proof = forged,
+                None => spoil_proof(scene, proof),
             }
         }
         (Reply::Vote { view, head, seal, proof }, _) => {

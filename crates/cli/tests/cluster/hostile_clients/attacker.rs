@@ -97,8 +97,19 @@ impl Attacker {
     pub fn read(&self, pass: Pass, path: &str, doctor: impl FnOnce(&mut Read)) -> Message {
         let Asker { tag, ring, epoch } = self.asker();
         let (query, span) = (Query::Latest(self.key(path)), Some(Span { start: 0, end: u64::MAX }));
-        let mut read =
-            Read { tag, pass, ring, epoch, floor: Height(0), not_before: Time(0), nonce: None, query, span };
+        let mut read = Read {
+            tag,
+            pass,
+            ring,
+            epoch,
+            floor: Height(0),
+            not_before: Time(0),
+            nonce: None,
+            query,
+            span,
+            patience_ms: u16::MAX,
+            held: Default::default(),
+        };
         doctor(&mut read);
         Message::Tree(ToTree::Read(Box::new(read)))
     }

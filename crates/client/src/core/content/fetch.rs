@@ -50,7 +50,7 @@ impl Fetch {
 }
 
 impl Question for Fetch {
-    fn message(&self, turn: &Turn) -> Message {
+    fn message(&self, turn: &Turn, _: Duration) -> Message {
         let (hash, span) = match &self.need {
             Need::Index(hash) => (*hash, Span { start: 0, end: u64::MAX }),
             Need::Data(piece) => (piece.hash, Span { start: piece.range.start, end: piece.range.end }),

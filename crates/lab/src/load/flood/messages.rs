@@ -190,7 +190,19 @@ impl Messages {
     fn read(&mut self, pass: Pass, project: ProjectId, query: Query, nonce: Option<Hash>) -> Message {
         let Asker { tag, ring, epoch } = self.asker(project.born_in());
         let (floor, not_before, span) = (Height(0), Time(0), Some(Span { start: 0, end: u64::MAX }));
-        let read = Read { tag, pass, ring, epoch, floor, not_before, nonce, query, span };
+        let read = Read {
+            tag,
+            pass,
+            ring,
+            epoch,
+            floor,
+            not_before,
+            nonce,
+            query,
+            span,
+            patience_ms: u16::MAX,
+            held: Default::default(),
+        };
         Message::Tree(ToTree::Read(Box::new(read)))
     }
 

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use borsh::BorshDeserialize;
 use keel_proof::content::{ChunkId, Content, Slice};
+use keel_proof::map::NodeId;
 use keel_proof::{
     Answer, Attestation, Blob, Block, Certificate, Entry, Epoch, Evidence, Freshness, Hash, Head,
 };
@@ -18,7 +19,7 @@ use keel_wire::reply::{Declined, Reply};
 use keel_wire::ring::{
     Asker, Echo, Intent, NewView, Parcel, Progress, Standing, ToMember, ToRing, Update, ViewChange, Vote,
 };
-use keel_wire::tree::{Purpose, Push, Read, Span, Tip, ToHolder, ToTree};
+use keel_wire::tree::{Held, Purpose, Push, Read, Span, Tip, ToHolder, ToTree};
 use keel_wire::{Message, Tag};
 
 /// Of a longer list, only this many items are visited.
@@ -172,6 +173,7 @@ kinds! {
         Declined(why),
         Report(report),
         Holdings(holdings),
+        Abridged { certificate, proof, slice },
     }
     Declined { Busy, Lacking, Behind(time), NoQuorum, NotHere(successions), NoContent, Full, NotWriter, Invalid(epoch, why) }
 }
@@ -181,12 +183,13 @@ structures! {
     Asker { tag, ring, epoch }
     Challenge { ring, chunk, offset, saved }
     Entry { signed, receipts }
+    Held { head, nodes }
     Instruction { ring, mandate, successions, prepared }
     NewView { view, changes, base }
     Parcel { block, contents }
     Progress { ring, epoch, view, certified, fit, busy, delay_ms, stocked }
     Push { blocks, tip, more }
-    Read { tag, pass, ring, epoch, floor, not_before, nonce, query, span }
+    Read { tag, pass, ring, epoch, floor, not_before, nonce, query, span, patience_ms, held }
     Relay { from, to }
     Standing { nonce, successions, certificate, lock, your_votes, your_view_change }
     Tip { successions, certificate }
@@ -196,7 +199,7 @@ structures! {
 
 wholes! {
     bool, u16, u64, String, Intent, PublicKey, Attestation, Blob, Block, ChunkId, Content, Echo, Epoch, Evidence, Freshness, Hash, Head,
-    Height, Holdings, Mandate, Pass, ProjectId, Proof, Purpose, Query, Quorum, Receipt, Report, RequestKey, RingId,
+    Height, Holdings, Mandate, NodeId, Pass, ProjectId, Proof, Purpose, Query, Quorum, Receipt, Report, RequestKey, RingId,
     Seal, ServerId, SignedRequest, Slice, Span, Succession, Tag, Time, View, ViewChange, Vote,
 }
 
