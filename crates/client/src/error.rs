@@ -5,7 +5,7 @@ use std::{fmt, io, time::Duration};
 use keel_proof::{Height, Invalid, Refusal, RingId, ServerId, VersionNumber};
 use keel_wire::reply::Declined;
 
-use crate::Ticket;
+use crate::{PrivacyError, Ticket};
 
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
@@ -47,6 +47,8 @@ pub enum Error {
     Gone(VersionNumber),
     #[error("no known ring holds this project")]
     NoRing,
+    #[error(transparent)]
+    Privacy(#[from] PrivacyError),
     /// Nothing was sent.
     #[error("{}", complaint(.0))]
     Invalid(Invalid),
@@ -124,6 +126,7 @@ impl Error {
             | Self::Unavailable(_) => Class::Unavailable,
             Self::Denied | Self::Refused(Refusal::Denied | Refusal::Quota) => Class::Denied,
             Self::Unverified(_) | Self::Rewound { .. } => Class::Unverified,
+            Self::Privacy(error) => error.class(),
             Self::Io { .. } => Class::Local,
         }
     }

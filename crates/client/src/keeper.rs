@@ -21,9 +21,16 @@ pub struct Keeper {
     /// The memory as last recalled. It is only ever replaced whole, and while this is open no other file
     /// can have its number.
     recalled: Mutex<Option<(File, u64)>>,
-    remembered: Mutex<BTreeMap<RingId, Floor>>,
+    remembered: Mutex<Seen>,
     /// One write serves all the answers that waited for the one before.
     writing: tokio::sync::Mutex<()>,
+}
+
+/// How much the user had seen at some moment.
+#[derive(Default)]
+struct Seen {
+    floors: BTreeMap<RingId, Floor>,
+    trust_revision: u64,
 }
 
 impl Keeper {
@@ -34,7 +41,7 @@ impl Keeper {
         Ok(Arc::new(Self { profile, user, recalled, remembered, writing }))
     }
 
-    /// Raises the user's floors to the profile's.
+    /// Raises the user's floors to the profile's, and takes in what it knows of private projects.
     pub fn recall(&self) -> Result<(), Error> {
         let (path, mut recalled) = (self.profile.memory_path(), self.recalled.lock());
         let number = recalled.as_ref().map(|(_, number)| *number);
@@ -44,7 +51,7 @@ impl Keeper {
         };
         match open_if_new() {
             Ok(None) => Ok(()),
-            Ok(newer) => self.profile.recall_floors(&self.user).map(|()| *recalled = newer),
+            Ok(newer) => self.profile.recall(&self.user).map(|()| *recalled = newer),
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
             Err(error) => Err(Error::io(format!("cannot read {}", path.display()))(error)),
         }
@@ -52,7 +59,7 @@ impl Keeper {
 
     /// Returns once all that the user has seen so far is on disk.
     pub async fn remember(self: &Arc<Self>) -> Result<(), Error> {
-        let seen = self.user.session().floors();
+        let seen = self.seen();
         if self.has_remembered(&seen) {
             return Ok(());
         }
@@ -62,16 +69,24 @@ impl Keeper {
         }
         let keeper = Arc::clone(self);
         let write = move || {
-            let floors = keeper.user.session().floors();
-            keeper.profile.remember(&keeper.user).map(|()| *keeper.remembered.lock() = floors)
+            let seen = keeper.seen();
+            keeper.profile.remember(&keeper.user).map(|()| *keeper.remembered.lock() = seen)
         };
         let written = tokio::task::spawn_blocking(write).await;
         written.map_err(io::Error::other).map_err(Error::io("cannot write to the profile"))?
     }
 
-    fn has_remembered(&self, seen: &BTreeMap<RingId, Floor>) -> bool {
+    fn seen(&self) -> Seen {
+        Seen { floors: self.user.session().floors(), trust_revision: self.user.trust_revision() }
+    }
+
+    fn has_remembered(&self, seen: &Seen) -> bool {
         let remembered = self.remembered.lock();
         let covers = |kept: &Floor, floor: &Floor| kept.epoch >= floor.epoch && kept.height >= floor.height;
-        seen.iter().all(|(ring, floor)| remembered.get(ring).is_some_and(|kept| covers(kept, floor)))
+        remembered.trust_revision >= seen.trust_revision
+            && seen
+                .floors
+                .iter()
+                .all(|(ring, floor)| remembered.floors.get(ring).is_some_and(|kept| covers(kept, floor)))
     }
 }

@@ -17,6 +17,7 @@ use keel_proof::{Succession, Time, Unreadable, Verifier};
 
 use crate::core::Floor;
 use crate::handle::Records;
+use crate::private::trust::Trust;
 use crate::{Client, Error, User};
 
 /// Names the state directory.
@@ -26,6 +27,7 @@ const FOUNDING: &str = "founding.keel";
 const KEY: &str = "user.key";
 const SITE: &str = "site";
 const MEMORY: &str = "memory";
+const TRUST: &str = "private-projects";
 const LOCK: &str = "lock";
 
 #[derive(Clone)]
@@ -161,11 +163,13 @@ impl Profile {
         }
         let user = client.user(self.key.clone());
         raise(&user, memory.floors);
+        user.recall_trust(self.trust()?);
         Ok(user)
     }
 
-    pub(crate) fn recall_floors(&self, user: &User) -> Result<(), Error> {
-        self.memory().map(|memory| raise(user, memory.floors))
+    pub(crate) fn recall(&self, user: &User) -> Result<(), Error> {
+        raise(user, self.memory()?.floors);
+        self.trust().map(|trust| user.recall_trust(trust))
     }
 
     pub(crate) fn memory_path(&self) -> PathBuf {
@@ -180,7 +184,14 @@ impl Profile {
         let before = self.memory()?;
         let mut memory = before.clone();
         memory.absorb(user);
-        if memory != before {
+        let trusted_before = self.trust()?;
+        let mut trust = trusted_before.clone();
+        trust.merge(&user.trust());
+        if trust != trusted_before {
+            replace(&self.folder, TRUST, trust.to_text().as_bytes()).map_err(failed())?;
+        }
+        // A gateway watches only the memory for changes.
+        if memory != before || trust != trusted_before {
             replace(&self.folder, MEMORY, memory.to_text().as_bytes()).map_err(failed())?;
         }
         if memory.records != before.records {
@@ -196,6 +207,12 @@ impl Profile {
             return Ok(Memory::default());
         }
         document(&self.folder, MEMORY)
+    }
+
+    /// It is apart from the memory, which a user may be told to remove.
+    fn trust(&self) -> Result<Trust, Error> {
+        let exists = fs::exists(self.folder.join(TRUST)).unwrap_or(true);
+        if exists { document(&self.folder, TRUST) } else { Ok(Trust::default()) }
     }
 }
 
@@ -251,6 +268,7 @@ fn document<T: Document>(folder: &Path, name: &str) -> Result<T, Error> {
 fn damaged(folder: &Path, name: &str) -> Error {
     let advice = match name {
         MEMORY => "remove it, and read fresh until each project has been read once",
+        TRUST => "remove it, and run `keel project accept` again for each private project",
         _ => "restore it from a copy",
     };
     Error::io(format!("{} is damaged", folder.join(name).display()))(io::Error::other(advice))

@@ -33,7 +33,7 @@ fn moved(user: &User) -> usize {
 
 async fn save(user: &User, key: &Key, staged: Staged) -> Content {
     let content = staged.content;
-    let prepared = user.prepare_staged(key, staged, Condition::Always, Metadata::new()).unwrap();
+    let prepared = user.prepare_staged(key, staged, Condition::Always, Metadata::new()).await.unwrap();
     user.submit(&prepared).await.unwrap().saved().unwrap();
     content
 }

@@ -15,6 +15,7 @@ mod links;
 mod lost_keys;
 mod moves;
 mod operations;
+mod private_projects;
 mod projects;
 mod removal;
 mod seats;

@@ -12,7 +12,8 @@ use keel_proof::{Request, RequestKey, RingId, SecretKey, SignedRequest, Time};
 use keel_wire::ring::Update;
 use parking_lot::Mutex;
 
-use crate::{Error, Ticket};
+use crate::private::envelope;
+use crate::{Error, PrivacyError, Ticket};
 
 /// Half of what a ring allows, so that this machine's clock may be off by most of a minute either way.
 const LIFETIME: Duration = Duration::from_secs(REQUEST_LIFETIME.as_secs() / 2);
@@ -60,6 +61,10 @@ impl Session {
         self.0.pass.user
     }
 
+    pub(crate) fn secret(&self) -> &SecretKey {
+        &self.0.key
+    }
+
     pub fn pass(&self) -> Pass {
         self.0.pass
     }
@@ -70,6 +75,9 @@ impl Session {
         let (cluster, author) = (self.0.cluster, self.user());
         let request = Request { cluster, author, expires: time + LIFETIME, nonce, key, op };
         request.check_shape().map_err(Error::Invalid)?;
+        if request.key.project.is_private() && !is_fit_for_a_private_project(&request) {
+            return Err(PrivacyError::Bypassed.into());
+        }
         let carried = request.inline_content().or(request.large_content().filter(|_| !bytes.is_empty()));
         if carried.map_or((0, 0), |Content { size, depth, .. }| (size, depth)) != (bytes.len() as u64, 0) {
             return Err(Error::Invalid(Invalid::Content));
@@ -107,6 +115,11 @@ impl Session {
     pub(crate) fn saw(&self, head: &Head) {
         self.raise(head.ring, Floor { epoch: head.epoch, height: head.height });
     }
+}
+
+/// Whatever has content has metadata too. Rights must change together with the keyring.
+fn is_fit_for_a_private_project(request: &Request) -> bool {
+    request.metadata().is_none_or(envelope::is_sealed) && !matches!(request.op, Op::Share { .. })
 }
 
 impl Floor {

@@ -24,6 +24,7 @@ impl User {
         call: Call,
         staged: Option<Staged>,
     ) -> Result<Certified<Applied>, Error> {
+        let call = self.seal_call(key.project, call, staged.as_ref().map(Staged::roots)).await?;
         let (key, op) = (key.clone(), Op::Call(Box::new(call)));
         let prepared = match staged {
             Some(staged) => self.sign_staged(key, op, staged)?,
@@ -87,7 +88,11 @@ impl User {
     ) -> Result<Option<PartsPage>, Error> {
         let query = Query::Parts { key: key.clone(), upload, from, limit };
         let (reading, _) = self.ask(key, query, None, recency).await?;
-        let Found::Parts(page) = reading.found else { unreachable!("parts were looked up") };
+        let Found::Parts(mut page) = reading.found else { unreachable!("parts were looked up") };
+        if let Some(PartsPage { upload, parts, .. }) = &mut page {
+            self.open_upload(key.project, upload).await??;
+            self.open_all(key.project, parts.iter_mut().collect()).await?;
+        }
         Ok(page)
     }
 
@@ -101,7 +106,10 @@ impl User {
         let query = Query::Uploads { prefix: prefix.clone(), from };
         let key = query.key().unwrap_or_else(|| prefix.clone());
         let (reading, _) = self.ask(&key, query, None, recency).await?;
-        let Found::Uploads(page) = reading.found else { unreachable!("uploads were looked up") };
+        let Found::Uploads(mut page) = reading.found else { unreachable!("uploads were looked up") };
+        for (_, upload) in &mut page.uploads {
+            _ = self.open_upload(prefix.project, upload).await?;
+        }
         Ok(page)
     }
 }

@@ -14,7 +14,7 @@ use keel_proof::{SiteId, Succession, Version, VersionNumber};
 
 use super::{Client, Pick, User};
 use crate::driver::lock;
-use crate::{Certified, Error, Paging, Recency};
+use crate::{Certified, Error, Paging, PrivacyError, Recency};
 
 /// Enough to dial and ask a few servers. Nothing that needs the layout should hang on the catalog.
 const LAYOUT_PATIENCE: Duration = Duration::from_secs(3);
@@ -45,16 +45,19 @@ impl Records {
         self.0.values().filter_map(|(_, record)| record.as_ref())
     }
 
+    /// A project's id is made from its name, so a catalog that lies cannot give one project two names.
     pub(super) fn projects(&self) -> impl Iterator<Item = &Project> {
         self.all().filter_map(|record| match record {
-            Record::Project(project) => Some(project),
+            Record::Project(project) if project.check().is_ok() => Some(project),
             _ => None,
         })
     }
 
     fn project(&self, name: &str) -> Option<Project> {
         match self.0.get(&catalog::project_key(name).path)? {
-            (_, Some(Record::Project(project))) => Some(project.clone()),
+            (_, Some(Record::Project(project))) if project.name == name && project.check().is_ok() => {
+                Some(project.clone())
+            }
             _ => None,
         }
     }
@@ -114,7 +117,16 @@ impl Client {
 
     pub async fn projects(&self, recency: Recency) -> Result<Vec<Project>, Error> {
         let records = self.visitor().records_under(catalog::project_key("").path, recency).await?;
+        self.note_names(&records);
         Ok(records.projects().cloned().collect())
+    }
+
+    pub(super) fn name_of(&self, project: ProjectId) -> Option<String> {
+        lock(&self.0.names).get(&project).cloned()
+    }
+
+    fn note_names(&self, records: &Records) {
+        lock(&self.0.names).extend(records.projects().map(|project| (project.id, project.name.clone())));
     }
 
     /// Everyone whom the administrators have enrolled.
@@ -149,6 +161,7 @@ impl Client {
 
     pub(crate) fn learn(&self, news: Records) {
         let amends = news.0.keys().any(|path| path.starts_with(catalog::LAYOUT));
+        self.note_names(&news);
         let mut records = lock(&self.0.records);
         records.merge(news);
         if amends {
@@ -163,7 +176,12 @@ impl Client {
     }
 
     fn visitor(&self) -> User {
-        User { client: self.clone(), session: self.0.visitor.clone(), patience: None }
+        User {
+            client: self.clone(),
+            session: self.0.visitor.clone(),
+            patience: None,
+            private: Arc::default(),
+        }
     }
 }
 
@@ -185,18 +203,42 @@ impl User {
     /// Claims the name in the catalog, and then founds the project in its ring. If it was cut short
     /// between the two, calling it again finishes the job.
     pub async fn create_project(&self, name: &str, home: SiteId, faults: u8) -> Result<Project, Error> {
+        self.found_project(self.plan_project(name, home, faults).await?).await
+    }
+
+    /// As [`Self::create_project`], for a project whose files only its members can read. This user holds its key.
+    pub async fn create_private_project(
+        &self,
+        name: &str,
+        home: SiteId,
+        faults: u8,
+    ) -> Result<Project, Error> {
+        self.found_project(self.plan_project(name, home, faults).await?.into_private()).await
+    }
+
+    async fn plan_project(&self, name: &str, home: SiteId, faults: u8) -> Result<Project, Error> {
         if self.client.directory().rings_for(home, faults).is_empty() {
             self.client.refresh_layout().await?;
         }
         let none = Error::Invalid(Invalid::Malformed("no ring has that home and that number of faults"));
         let ring = self.client.directory().ring_for(name, home, faults).ok_or(none)?;
-        self.found_project(Project::new(ring, name, home, faults, self.key(), keel_net::now().0)).await
+        Ok(Project::new(ring, name, home, faults, self.key(), keel_net::now().0))
     }
 
     /// As [`Self::create_project`], for a caller who chooses the ring and the id.
     pub async fn found_project(&self, wanted: Project) -> Result<Project, Error> {
         wanted.check().map_err(Error::Invalid)?;
         let (name, home, faults) = (wanted.name.clone(), wanted.home, wanted.faults);
+        let is_private = wanted.id.is_private();
+        if let Some(pinned) = self.pinned_project(&name)
+            && self
+                .client
+                .look_up_project(&name, Recency::Fresh)
+                .await?
+                .is_none_or(|found| found.id != pinned)
+        {
+            return Err(PrivacyError::NameChanged(name).into());
+        }
 
         let record = Record::Project(wanted);
         let key = record.key();
@@ -209,7 +251,9 @@ impl User {
         let found = self.stat(&key, Pick::Latest, Recency::NEVER_BACKWARD).await?;
         self.client.learn(Records::of(&found.value));
         let project = self.client.project(&name).await?;
-        if (project.owner, project.home, project.faults) != (self.key(), home, faults) {
+        if (project.owner, project.home, project.faults, project.id.is_private())
+            != (self.key(), home, faults, is_private)
+        {
             return Err(Error::NameTaken(project.name));
         }
         if found.as_ref().is_some_and(|record| record.number.0 > 1) {
@@ -220,6 +264,9 @@ impl User {
         // A project's creator may have handed it over since.
         if self.right(project.id, Recency::NEVER_BACKWARD).await? != Some(Right::Own) {
             return Err(Error::NameTaken(project.name));
+        }
+        if is_private {
+            Box::pin(self.found_keyring(&project)).await?;
         }
         Ok(project)
     }

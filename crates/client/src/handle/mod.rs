@@ -9,6 +9,7 @@ mod groups;
 mod moves;
 mod past;
 mod people;
+mod private;
 mod reads;
 mod removal;
 mod settings;
@@ -39,6 +40,8 @@ pub use groups::MissedRings;
 pub use moves::moves_that_fit;
 pub use past::{Change, ChangesPage, DeletedFile, DeletedPage, Earlier};
 pub use people::{Access, Identity, IdentityKind};
+pub use private::KeyHolders;
+use private::PrivateProjects;
 pub use reads::{File, Page, Paging, Pick, WHOLE};
 pub use settings::divide_quota;
 
@@ -55,6 +58,8 @@ struct Shared {
     /// Reads the catalog, which is open to any key.
     visitor: Session,
     records: Mutex<Records>,
+    /// Of every project that the catalog has shown, even if the name has gone to another since.
+    names: Mutex<BTreeMap<ProjectId, String>>,
     confirmation: Confirmation,
     windows: Windows,
     next_nonce: AtomicU64,
@@ -67,6 +72,7 @@ pub struct User {
     client: Client,
     session: Session,
     patience: Option<Duration>,
+    private: Arc<PrivateProjects>,
 }
 
 impl Client {
@@ -82,6 +88,7 @@ impl Client {
             driver: Driver::spawn(core, endpoint, Arc::clone(&layout_outdated)),
             visitor,
             records: Mutex::default(),
+            names: Mutex::default(),
             confirmation: Confirmation::default(),
             windows: Windows::default(),
             next_nonce: AtomicU64::new(u64::from_le_bytes(first_nonce)),
@@ -93,7 +100,7 @@ impl Client {
 
     pub fn user(&self, key: SecretKey) -> User {
         let session = Session::new(key, self.directory().cluster, &self.endpoint().key());
-        User { client: self.clone(), session, patience: None }
+        User { client: self.clone(), session, patience: None, private: Arc::default() }
     }
 
     /// Connects to the servers of these projects, and of those that this client has used or looked up. From now
@@ -172,10 +179,15 @@ impl User {
         &self.session
     }
 
+    fn verifier(&self) -> Verifier {
+        self.client.driver().knowledge(|knowledge| knowledge.verifier().clone())
+    }
+
     /// Runs an operation of the core on this key's ring, looking the ring up first if it is new to us.
     async fn run(&self, key: &Key, operation: Operation, usual_patience: Duration) -> Result<Done, Error> {
         let driver = self.client.driver();
         if key.project != ProjectId::CATALOG {
+            self.check_name(key.project)?;
             self.client.confirm_epochs().await;
         }
         let ring = driver.knowledge(|knowledge| {

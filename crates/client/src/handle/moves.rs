@@ -1,10 +1,13 @@
 //! Moving files within a ring.
 
+use futures_util::future::try_join_all;
+use keel_proof::content::Content;
 use keel_proof::limits::{ENTRY_BYTES, MOVED_FILES, PATH_BYTES};
 use keel_proof::{Key, Move, Op, Outcome, ProjectId, RingId, encode};
 
 use super::{Client, User};
-use crate::{Certified, Error};
+use crate::private::encoder::Roots;
+use crate::{Certified, Error, Pick, Recency};
 
 /// Leaves room for the request's own key, author and signature.
 const MOVE_BYTES: usize = ENTRY_BYTES - 2 * PATH_BYTES;
@@ -22,10 +25,24 @@ impl User {
     pub async fn move_files(
         &self,
         project: ProjectId,
-        moves: Vec<Move>,
+        mut moves: Vec<Move>,
     ) -> Result<Certified<Outcome>, Error> {
+        try_join_all(moves.iter_mut().map(|next| self.name_stored_content(project, next))).await?;
         let key = Key::new(project, moves.first().map_or("", |first| &first.to));
         self.submit(&self.prepare(key, Op::Move(moves))?).await
+    }
+
+    /// The ring knows a private file by its stored content.
+    async fn name_stored_content(&self, project: ProjectId, next: &mut Move) -> Result<(), Error> {
+        if let Some(roots) = Roots::of(project, next.content) {
+            next.content = roots.stored;
+            return Ok(());
+        }
+        let found =
+            self.stat_stored(&Key::new(project, &next.from), Pick::Latest, Recency::NEVER_BACKWARD).await?;
+        // If the latest is not the version to be moved, the ring reports a conflict before it looks at the content.
+        next.content = found.value.and_then(|latest| latest.content).unwrap_or(Content::of_chunk(&[]));
+        Ok(())
     }
 }
 

@@ -127,7 +127,7 @@ impl User {
         let condition = Condition::Version(latest);
         let Some(content) = old.content else { return self.delete(key, condition).await };
         let staged = self.stage_copy(key, content, key).await?;
-        self.submit(&self.prepare_staged(key, staged, condition, old.metadata.clone())?).await
+        self.submit(&self.prepare_staged(key, staged, condition, old.metadata.clone()).await?).await
     }
 
     /// One page of files with their latest versions, deletes included, and the `from` of the following page.

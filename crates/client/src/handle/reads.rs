@@ -9,6 +9,7 @@ use keel_proof::{Found, Key, Listed, ProjectId, Query, Right, Version, VersionNu
 use keel_wire::tree::Span;
 
 use super::User;
+use super::private::stored_span;
 use crate::core::{Done, Operation, Reading};
 use crate::{Certified, Error, Recency};
 
@@ -94,13 +95,33 @@ impl User {
         range: Range<u64>,
         recency: Recency,
     ) -> Result<Certified<(Option<Version>, Option<Bytes>)>, Error> {
-        let span = Span { start: range.start, end: range.end };
+        let Range { start, end } = stored_span(key.project, &range);
+        let span = Span { start, end };
         let (reading, evidence) = self.ask(key, pick.query(key), Some(span), recency).await?;
-        let version = version_in(reading.found)?;
-        Ok(evidence.with((version, reading.bytes.map(|bytes| bytes.0))))
+        let mut version = version_in(reading.found)?;
+        self.open_all(key.project, Vec::from_iter(&mut version)).await?;
+        let bytes = match (reading.bytes, &version) {
+            (Some(stored), Some(version)) => {
+                Some(self.decrypt_data(key.project, version.size(), range, stored).await?)
+            }
+            _ => None,
+        };
+        Ok(evidence.with((version, bytes)))
     }
 
     pub async fn stat(
+        &self,
+        key: &Key,
+        pick: Pick,
+        recency: Recency,
+    ) -> Result<Certified<Option<Version>>, Error> {
+        let mut found = self.stat_stored(key, pick, recency).await?;
+        self.open_all(key.project, Vec::from_iter(&mut found.value)).await?;
+        Ok(found)
+    }
+
+    /// A version as the servers have it, which in a private project is encrypted.
+    pub async fn stat_stored(
         &self,
         key: &Key,
         pick: Pick,
@@ -121,7 +142,8 @@ impl User {
     ) -> Result<Certified<Vec<Version>>, Error> {
         let query = Query::History { key: key.clone(), before, limit };
         let (reading, evidence) = self.ask(key, query, None, recency).await?;
-        let Found::History(versions) = reading.found else { unreachable!("a history was looked up") };
+        let Found::History(mut versions) = reading.found else { unreachable!("a history was looked up") };
+        _ = self.open_each(key.project, versions.iter_mut().collect()).await?;
         Ok(evidence.with(versions))
     }
 
@@ -137,7 +159,12 @@ impl User {
         let query = Query::List { prefix: prefix.clone(), from, delimiter, deleted, limit };
         let key = query.key().unwrap_or_else(|| prefix.clone());
         let (reading, evidence) = self.ask(&key, query, None, recency).await?;
-        let Found::Page { items, next } = reading.found else { unreachable!("a page was looked up") };
+        let Found::Page { mut items, next } = reading.found else { unreachable!("a page was looked up") };
+        let versions = items.iter_mut().filter_map(|item| match item {
+            Listed::File { version, .. } => Some(version),
+            Listed::Folder { .. } => None,
+        });
+        _ = self.open_each(prefix.project, versions.collect()).await?;
         Ok(evidence.with(Page { items, next }))
     }
 

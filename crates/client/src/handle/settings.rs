@@ -9,14 +9,14 @@ use std::collections::BTreeMap;
 use keel_proof::{Found, Key, Op, Outcome, ProjectId, PublicKey, Query, Refusal, Right, Setting, Settings};
 
 use super::User;
-use crate::{Certified, Error, Recency};
+use crate::{Certified, Error, Recency, Role};
 
 /// A copy starts again only when another change or a split got ahead of it.
 const COPY_ATTEMPTS: usize = 32;
 
-const OVERTAKEN: Outcome = Outcome::Refused(Refusal::Outdated);
+pub(super) const OVERTAKEN: Outcome = Outcome::Refused(Refusal::Outdated);
 
-type Grant = (PublicKey, Option<Right>);
+pub(super) type Grant = (PublicKey, Option<Right>);
 
 impl User {
     /// Changes these settings, and leaves the others as the ring has them. With no changes, it only brings the
@@ -34,13 +34,30 @@ impl User {
     }
 
     /// Sets users' rights in a project that this user owns. `None` takes a right away.
+    ///
+    /// In a private project this hands over the key, and taking a right away changes the key, which takes a few seconds.
+    /// ⚠ There, each user's key must come from that user, and not from the catalog.
     pub async fn share(&self, project: ProjectId, grants: Vec<Grant>) -> Result<Certified<Outcome>, Error> {
+        if project.is_private() {
+            return Box::pin(self.change_holders(project, &grants, Role::Owner)).await;
+        }
         let decided = self.decide(project, Op::Share { grants: grants.clone() }).await?;
+        self.copy_grants(project, &decided, &grants).await?;
+        Ok(decided)
+    }
+
+    /// If the first ring has made these changes of rights, copies them to the project's other rings.
+    pub(super) async fn copy_grants(
+        &self,
+        project: ProjectId,
+        decided: &Certified<Outcome>,
+        grants: &[Grant],
+    ) -> Result<(), Error> {
         let mut next = decided.next_part(project).filter(|_| decided.saved().is_ok());
         while let Some(key) = next {
-            next = self.copy_rights(&key, &grants).await.map_err(Error::unfinished)?.next_part(project);
+            next = self.copy_rights(&key, grants).await.map_err(Error::unfinished)?.next_part(project);
         }
-        Ok(decided)
+        Ok(())
     }
 
     /// Who has what right, in each of the project's rings. The rings differ only while a change is under way, or
@@ -80,7 +97,7 @@ impl User {
         }
     }
 
-    async fn decide(&self, project: ProjectId, op: Op) -> Result<Certified<Outcome>, Error> {
+    pub(super) async fn decide(&self, project: ProjectId, op: Op) -> Result<Certified<Outcome>, Error> {
         self.submit(&self.prepare(Key::new(project, ""), op)?).await.map_err(Error::unfinished_if_unknown)
     }
 

@@ -12,7 +12,7 @@ const ATTEMPTS: usize = 3;
 impl User {
     /// Proof that this version was saved in the project of this name. It has been checked as a stranger would.
     pub async fn voucher(&self, name: &str, key: &Key, number: VersionNumber) -> Result<Voucher, Error> {
-        let verifier = self.client.driver().knowledge(|knowledge| knowledge.verifier().clone());
+        let verifier = self.verifier();
         let mut attempt = 1;
         loop {
             let voucher = self.gather_voucher(name, key, number).await?;
@@ -26,7 +26,7 @@ impl User {
 
     async fn gather_voucher(&self, name: &str, key: &Key, number: VersionNumber) -> Result<Voucher, Error> {
         let project = self.prove(project_key(name), Recency::Fresh).await?;
-        let found = self.stat(key, Pick::Version(number), Recency::Fresh).await?;
+        let found = self.stat_stored(key, Pick::Version(number), Recency::Fresh).await?;
         found.as_ref().ok_or_else(|| Error::NotFound(format!("there is no version {number}")))?;
         let (certificate, proof) = found.evidence();
         let lineage = self.client.driver().knowledge(|it| it.ring(certificate.head.ring).lineage.clone());

@@ -13,10 +13,15 @@ const ENDING_ODDS: u8 = 64;
 
 /// The children of `parent`, from its index chunk.
 pub(super) fn children(parent: Content, index: &[u8]) -> Result<Vec<Content>, Invalid> {
-    const MALFORMED: Invalid = Invalid::Malformed("an index chunk does not describe its content");
     if Hash::of_bytes(index) != parent.root {
         return Err(Invalid::Content);
     }
+    parse(parent, index)
+}
+
+/// As [`children`], for an index that the caller has authenticated.
+pub(super) fn parse(parent: Content, index: &[u8]) -> Result<Vec<Content>, Invalid> {
+    const MALFORMED: Invalid = Invalid::Malformed("an index chunk does not describe its content");
     let depth = parent.depth.checked_sub(1).ok_or(MALFORMED)?;
     let listed: Vec<(Hash, u64)> = borsh::from_slice(index).map_err(|_| MALFORMED)?;
     if listed.len() > MAX_CHILDREN {
@@ -31,6 +36,18 @@ pub(super) fn children(parent: Content, index: &[u8]) -> Result<Vec<Content>, In
     Ok(children)
 }
 
+/// Takes each index that an [`Indexer`] makes.
+pub trait IndexSink {
+    /// Gives the hash of the chunk that holds the index.
+    fn store(&mut self, index: Vec<u8>) -> Hash;
+}
+
+impl IndexSink for Vec<Chunk> {
+    fn store(&mut self, index: Vec<u8>) -> Hash {
+        self.push_mut(Chunk::new(index.into())).hash
+    }
+}
+
 /// Makes the indexes over a stream of data chunks, holding one unfinished index for each level.
 ///
 /// An index ends where a child's hash says, so one more chunk does not shift all the indexes after it.
@@ -42,7 +59,7 @@ pub struct Indexer {
 
 impl Indexer {
     /// Takes the next data chunk, as content of its own.
-    pub fn push(&mut self, child: Content, out: &mut Vec<Chunk>) {
+    pub fn push(&mut self, child: Content, out: &mut impl IndexSink) {
         let depth = usize::from(child.depth);
         if self.levels.len() == depth {
             self.levels.push(Vec::new());
@@ -56,7 +73,7 @@ impl Indexer {
     }
 
     /// At least one child must have been pushed.
-    pub fn finish(mut self, out: &mut Vec<Chunk>) -> Content {
+    pub fn finish(mut self, out: &mut impl IndexSink) -> Content {
         let mut depth = 0;
         loop {
             match self.levels[depth][..] {
@@ -68,13 +85,11 @@ impl Indexer {
         }
     }
 
-    fn close(&mut self, depth: usize, out: &mut Vec<Chunk>) {
+    fn close(&mut self, depth: usize, out: &mut impl IndexSink) {
         let children = std::mem::take(&mut self.levels[depth]);
         let listed: Vec<_> = children.iter().map(|child| (child.root, child.size)).collect();
-        let index = Chunk::new(encode(&listed).into());
         let size = children.iter().map(|child| child.size).sum();
-        let parent = Content { size, root: index.hash, depth: children[0].depth + 1 };
-        out.push(index);
+        let parent = Content { size, root: out.store(encode(&listed)), depth: children[0].depth + 1 };
         self.push(parent, out);
     }
 }

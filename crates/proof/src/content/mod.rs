@@ -20,7 +20,7 @@ use crate::{Blob, Hash, Invalid, ProjectId};
 
 pub use build::{Builder, split};
 pub use distinct::{DistinctWalk, Visited};
-pub use index::Indexer;
+pub use index::{IndexSink, Indexer};
 pub use slice::{Slice, Slicer};
 pub use walk::{Need, Piece, Walk};
 

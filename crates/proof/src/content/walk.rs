@@ -56,8 +56,20 @@ impl Walk {
     /// Takes the index that is needed. [`Invalid::Content`] blames whoever sent these bytes, and any
     /// other error the content's author. Neither moves the walk.
     pub fn open(&mut self, index: &[u8]) -> Result<(), Invalid> {
+        self.descend(|parent| index::children(parent, index))
+    }
+
+    /// As [`Self::open`], for the plain text of an encrypted index. The caller has checked the chunk's hash.
+    pub fn open_decrypted(&mut self, index: &[u8]) -> Result<(), Invalid> {
+        self.descend(|parent| index::parse(parent, index))
+    }
+
+    fn descend(
+        &mut self,
+        children_of: impl FnOnce(Content) -> Result<Vec<Content>, Invalid>,
+    ) -> Result<(), Invalid> {
         let &(start, parent) = self.ahead.last().ok_or(Invalid::Content)?;
-        let children = index::children(parent, index)?;
+        let children = children_of(parent)?;
         self.ahead.pop();
         let mut end = start + parent.size;
         for child in children.into_iter().rev() {

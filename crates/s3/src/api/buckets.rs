@@ -41,9 +41,11 @@ pub async fn list_buckets(
 }
 
 async fn describe(account: &Account, project: Project) -> Result<Option<Bucket>> {
-    if account.user.right(project.id, account.recency).await?.is_none() {
-        return Ok(None);
-    }
+    match account.user.right(project.id, account.recency).await {
+        // A project that has taken the name of the user's private one must not spoil the list of the others.
+        Ok(None) | Err(Error::Privacy(_)) => return Ok(None),
+        right => right?,
+    };
     let record =
         account.user.stat(&catalog::project_key(&project.name), Pick::Latest, account.recency).await?;
     let creation_date = record.as_ref().and_then(|record| show::time(record.time));

@@ -71,8 +71,7 @@ pub fn check(Check { file, local, cluster }: &Check, options: &Options) -> Resul
     }
     let vouched = Verifier::default().voucher(&voucher).map_err(|why| unsound(&why))?.into_inner();
     if let Some(path) = local
-        && Some(content_of(path).with_context(|| format!("cannot read {}", path.display()))?)
-            != vouched.version.content
+        && !is_of_file(&vouched, path, options)?
     {
         return mismatch(format!(
             "the certificate is sound, but it is not shown to be of {}",
@@ -80,6 +79,22 @@ pub fn check(Check { file, local, cluster }: &Check, options: &Options) -> Resul
         ));
     }
     show::print([describe(&voucher, &vouched)?], options.json)
+}
+
+/// It needs no profile, unless the project is private.
+fn is_of_file(Vouched { project, version, .. }: &Vouched, path: &Path, options: &Options) -> Result<bool> {
+    let unreadable = || format!("cannot read {}", path.display());
+    if !project.id.is_private() {
+        return Ok(Some(content_of(path).with_context(unreadable)?) == version.content);
+    }
+    let open = || {
+        let user = options.profile()?.connect()?;
+        anyhow::Ok((user.open_version(project.id, version.clone())?.content, user))
+    };
+    let (content, user) =
+        open().context("a private file can be compared only in a profile that has read it")?;
+    let Some(content) = content else { return Ok(false) };
+    File::open(path).and_then(|file| user.is_content_of(project.id, content, file)).with_context(unreadable)
 }
 
 fn content_of(path: &Path) -> std::io::Result<Content> {
@@ -99,8 +114,9 @@ fn describe(
     let address = Address { project: project.name.clone(), path: voucher.path.clone() };
     let members = certificate.votes.iter().filter_map(|(server, _)| committee.member(*server).ok());
     let signers: Vec<_> = members.map(|member| directory.site_name(member.site)).collect();
+    let remark = if project.id.is_private() { " when encrypted" } else { "" };
     let rows = [
-        ("proves", format!("version {} of {address}, {} bytes", version.number, version.size())),
+        ("proves", format!("version {} of {address}, {} bytes{remark}", version.number, version.size())),
         ("saved", format!("{} by {}", show::date(version.time), version.author)),
         ("signed by", format!("{}, at {}", signers.join(", "), show::date(certificate.head.time))),
         ("cluster", directory.cluster.to_string()),

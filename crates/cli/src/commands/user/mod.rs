@@ -15,6 +15,7 @@ mod ls;
 mod mv;
 mod outcome;
 mod pipes;
+mod private;
 mod progress;
 mod project;
 mod restore;

@@ -1,5 +1,7 @@
 //! `keel project`
 
+use std::path::PathBuf;
+
 use anyhow::{Context, Result};
 use keel_client::Error;
 use keel_proof::Refusal;
@@ -9,25 +11,12 @@ use serde_json::json;
 use super::address::project_name;
 use super::desk::{Desk, site_named};
 use super::show::Line;
-use super::{settings, share};
+use super::{private, settings, share};
 
 /// Create, list, set up and remove projects.
 #[derive(clap::Subcommand)]
 pub enum Command {
-    /// Create a project that you own. Running it again is harmless.
-    #[command(after_help = "Examples:
-  keel project create corals
-  keel project create scratch --home tokyo --faults 1")]
-    Create {
-        #[arg(value_parser = project_name)]
-        name: String,
-        /// The site where saves are quickest [default: yours].
-        #[arg(long, value_name = "SITE")]
-        home: Option<String>,
-        /// How many of its 3f+1 servers may fail or lie [default: 2, or 1 with under seven sites].
-        #[arg(short, long, value_name = "F")]
-        faults: Option<u8>,
-    },
+    Create(Create),
     /// List the cluster's projects.
     Ls,
     /// Show how much a project holds, what it keeps, its quota, and any owner whom the administrators gave it.
@@ -42,32 +31,80 @@ pub enum Command {
     },
     Set(settings::Set),
     Rm(settings::Remove),
+    Accept(private::Accept),
+    /// Let the name of a private project that has been removed mean another project.
+    Forget {
+        #[arg(value_parser = project_name)]
+        name: String,
+    },
+    RecoveryKey(private::NewRecoveryKey),
+    /// Become an owner of a private project, with its recovery key.
+    Recover {
+        file: PathBuf,
+    },
+}
+
+/// Create a project that you own. Running it again is harmless.
+#[derive(clap::Args)]
+#[command(after_help = "Examples:
+  keel project create corals
+  keel project create scratch --home tokyo --faults 1
+  keel project create trial --private --recovery-key trial.recovery")]
+pub struct Create {
+    #[arg(value_parser = project_name)]
+    name: String,
+    /// The site where saves are quickest [default: yours].
+    #[arg(long, value_name = "SITE")]
+    home: Option<String>,
+    /// How many of its 3f+1 servers may fail or lie [default: 2, or 1 with under seven sites].
+    #[arg(short, long, value_name = "F")]
+    faults: Option<u8>,
+    /// Encrypt its files, so that no server can read them. If its members lose their keys, nobody can.
+    #[arg(long)]
+    private: bool,
+    /// Write a key to this file that gets a private project back, even if every member's key is lost.
+    #[arg(long, value_name = "FILE", requires = "private")]
+    recovery_key: Option<PathBuf>,
 }
 
 pub async fn run(desk: &Desk, command: &Command) -> Result<()> {
     match command {
-        Command::Create { name, home, faults } => create(desk, name, home.as_deref(), *faults).await,
+        Command::Create(args) => create(desk, args).await,
         Command::Ls => list(desk).await,
         Command::Show { name } => settings::show(desk, name).await,
         Command::Members { name } => share::members(desk, name).await,
         Command::Set(args) => settings::set(desk, args).await,
         Command::Rm(args) => settings::remove(desk, args).await,
+        Command::Accept(args) => private::accept(desk, args).await,
+        Command::Forget { name } => private::forget(desk, name).await,
+        Command::RecoveryKey(args) => private::new_recovery_key(desk, args).await,
+        Command::Recover { file } => private::recover(desk, file).await,
     }
 }
 
-async fn create(desk: &Desk, name: &str, home: Option<&str>, faults: Option<u8>) -> Result<()> {
+async fn create(desk: &Desk, Create { name, home, faults, private, recovery_key }: &Create) -> Result<()> {
+    recovery_key.as_deref().map_or(Ok(()), private::require_unused)?;
     let client = desk.user.client();
     let directory = client.directory();
-    let home = home.map_or(Ok(client.site()), |name| site_named(&directory, name))?;
+    let home = home.as_ref().map_or(Ok(client.site()), |name| site_named(&directory, name))?;
     let faults = faults.unwrap_or(directory.usual_faults(home));
-    let project = match desk.user.create_project(name, home, faults).await {
+    let created = if *private {
+        desk.user.create_private_project(name, home, faults).await
+    } else {
+        desk.user.create_project(name, home, faults).await
+    };
+    let project = match created {
         Err(Error::Refused(Refusal::Denied)) => {
             return Err(Error::Refused(Refusal::Denied))
                 .context("only users whom the administrators enrolled create projects");
         }
         result => result?,
     };
-    let text = format!("keel://{name} is yours, at home in {}, with f = {faults}", directory.site_name(home));
+    let mut text =
+        format!("keel://{name} is yours, at home in {}, with f = {faults}", directory.site_name(home));
+    if *private {
+        text = format!("{text}\n{}", private::after_creation(desk, &project, recovery_key.as_deref()).await?);
+    }
     desk.show([Line { text, ..line(desk, &project, "you") }])
 }
 
@@ -78,10 +115,11 @@ pub async fn list(desk: &Desk) -> Result<()> {
     desk.show(projects.iter().map(|project| line(desk, project, &founder(project.owner))))
 }
 
-fn line(desk: &Desk, Project { name, home, faults, owner, .. }: &Project, founder: &str) -> Line {
+fn line(desk: &Desk, Project { id, name, home, faults, owner, .. }: &Project, founder: &str) -> Line {
     let home = desk.user.client().directory().site_name(*home);
+    let remark = if id.is_private() { ", private" } else { "" };
     Line {
-        text: format!("{name:<24} home {home:<12} f = {faults}  created by {founder}"),
-        json: json!({ "name": name, "home": home, "faults": faults, "creator": owner.to_string() }),
+        text: format!("{name:<24} home {home:<12} f = {faults}  created by {founder}{remark}"),
+        json: json!({ "name": name, "home": home, "faults": faults, "creator": owner.to_string(), "private": id.is_private() }),
     }
 }

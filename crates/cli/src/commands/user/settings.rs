@@ -75,6 +75,10 @@ async fn report(desk: &Desk, name: &str, project: ProjectId, recency: Recency) -
     let (rows, objects): (Vec<_>, Vec<_>) = takeovers.iter().map(describe).unzip();
     line.text = format!("{}\n{}", line.text, show::table(&rows)).trim_end().to_owned();
     line.json["takeovers"] = objects.into();
+    line.json["private"] = project.is_private().into();
+    if project.is_private() {
+        super::private::describe(desk, name, project, &mut line).await?;
+    }
     desk.show([line])
 }
 

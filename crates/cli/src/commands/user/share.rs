@@ -8,6 +8,7 @@ use serde_json::json;
 use super::address::project_name;
 use super::desk::Desk;
 use super::exit::usage;
+use super::private;
 use super::show::{self, Line, printable};
 
 /// Give a person or a group a right in a project that you own, or change the one they have.
@@ -73,7 +74,17 @@ async fn grant(desk: &Desk, target: &Target, right: Option<Right>, effect: &str)
         );
     }
     let key = desk.user.key_named(&target.user).await?;
-    let outcome = desk.user.share(project.id, vec![(key, right)]).await?;
+    let is_private = project.id.is_private();
+    if is_private {
+        private::check_target(desk, &project, &target.user, key, right).await?;
+    }
+    let outcome = match desk.user.share(project.id, vec![(key, right)]).await {
+        Err(error @ Error::Unfinished(_)) if is_private && right.is_some() => {
+            return Err(error)
+                .context("the key may have been handed over; only `keel unshare` takes it back");
+        }
+        outcome => outcome?,
+    };
     match outcome.saved() {
         Err(error @ Error::Refused(Refusal::Invalid)) => {
             return Err(error)
@@ -87,7 +98,12 @@ async fn grant(desk: &Desk, target: &Target, right: Option<Right>, effect: &str)
         "right": right.map(|right| format!("{right:?}").to_lowercase()),
         "certificate": show::certificate(&desk.user.client().directory(), &outcome),
     });
-    desk.show([Line { text: format!("{} {effect} keel://{}", printable(&target.user), project.name), json }])
+    let mut line =
+        Line { text: format!("{} {effect} keel://{}", printable(&target.user), project.name), json };
+    if is_private {
+        private::after_grant(desk, &project, right, &mut line).await?;
+    }
+    desk.show([line])
 }
 
 pub async fn members(desk: &Desk, name: &str) -> Result<()> {

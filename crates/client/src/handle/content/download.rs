@@ -10,13 +10,15 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use futures_util::StreamExt;
 use futures_util::stream::FuturesOrdered;
-use keel_proof::content::{Content, Need, Piece, Walk};
+use keel_proof::content::{CHUNK_BYTES, Content, Need, Piece, Walk};
 use keel_proof::{Blob, Hash, Key};
-use tokio::io::{AsyncWrite, AsyncWriteExt};
+use tokio::io::{AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::sync::mpsc;
 
 use crate::core::{Done, Operation};
+use crate::handle::private::stored_piece;
 use crate::handle::reads::READ_PATIENCE;
+use crate::private::encoder::Encoder;
 use crate::{Draft, Error, User, WHOLE};
 
 /// The walk runs this far ahead, so that the transfer never waits for an index.
@@ -53,13 +55,39 @@ impl User {
     /// Whether a local file has exactly this content. Only a large file's indexes are fetched.
     pub async fn matches_file(&self, key: &Key, content: Content, path: &Path) -> Result<bool, Error> {
         let failed = || Error::io(format!("cannot read {}", path.display()));
+        self.require_readable(key.project, content)?;
         if fs::metadata(path).map_err(failed())?.len() != content.size {
             Ok(false)
         } else if content.depth == 0 {
-            Ok(Content::of_chunk(&tokio::fs::read(path).await.map_err(failed())?) == content)
+            let bytes = tokio::fs::read(path).await.map_err(failed())?;
+            Ok(is_chunk(&mut self.past_encoders(key.project), bytes.into(), content.root))
         } else {
             Ok(self.sound_length(key, content, &File::open(path).map_err(failed())?).await? == content.size)
         }
+    }
+
+    /// Whether two files' contents are known to be the same bytes. Equal bytes encrypt differently under different
+    /// keys, so private files of one size may have to be read.
+    pub async fn have_same_bytes(&self, a: (&Key, Content), b: (&Key, Content)) -> Result<bool, Error> {
+        let is_private = a.0.project.is_private() || b.0.project.is_private();
+        self.require_readable(a.0.project, a.1)?;
+        if a.1 == b.1 || a.1.size != b.1.size || !is_private {
+            return Ok(a.1 == b.1);
+        }
+        tokio::try_join!(self.digest(a.0, a.1), self.digest(b.0, b.1)).map(|(a, b)| a == b)
+    }
+
+    async fn digest(&self, key: &Key, content: Content) -> Result<blake3::Hash, Error> {
+        let (mut reader, writer) = tokio::io::duplex(CHUNK_BYTES as usize);
+        let hash = async {
+            let (mut hasher, mut bytes) = (blake3::Hasher::new(), Vec::with_capacity(CHUNK_BYTES as usize));
+            while reader.read_buf(&mut bytes).await.map_err(Error::io("cannot read what was fetched"))? > 0 {
+                hasher.update(&bytes);
+                bytes.clear();
+            }
+            Ok(hasher.finalize())
+        };
+        tokio::try_join!(self.download(key, content, WHOLE, writer), hash).map(|((), hash)| hash)
     }
 
     /// A range of content, in memory.
@@ -78,6 +106,7 @@ impl User {
         range: Range<u64>,
         found: mpsc::Sender<Piece>,
     ) -> Result<(), Error> {
+        self.require_readable(key.project, content)?;
         // A range of more than one piece has its indexes queue behind them.
         let mut queued = 0;
         let mut walk = Walk::range(content, range).map_err(Error::Invalid)?;
@@ -86,7 +115,13 @@ impl User {
                 queued += piece.size;
                 found.send(piece).await.ok();
             } else {
-                walk.open(&self.fetch_chunk(key, need, queued).await?.0).map_err(Error::Invalid)?;
+                let index = self.fetch_chunk(key, need, queued).await?.0;
+                let opened = if key.project.is_private() {
+                    walk.open_decrypted(&self.decrypt_index(key.project, &index).await?)
+                } else {
+                    walk.open(&index)
+                };
+                opened.map_err(Error::Invalid)?;
             }
         }
         Ok(())
@@ -106,7 +141,7 @@ impl User {
                 biased;
                 Some(piece) = pieces.recv(), if window.has_room() => {
                     let queued = window.begin(piece.range.end - piece.range.start);
-                    under_way.push_back(self.fetch_chunk(key, Need::Data(piece), queued));
+                    under_way.push_back(self.fetch_piece(key, piece, queued));
                 }
                 Some(fetched) = under_way.next() => {
                     let (bytes, took) = fetched?;
@@ -116,6 +151,12 @@ impl User {
                 else => return sink.flush().await.map_err(unwritable()),
             }
         }
+    }
+
+    async fn fetch_piece(&self, key: &Key, piece: Piece, queued: u64) -> Result<(Bytes, Duration), Error> {
+        let (stored, took) =
+            self.fetch_chunk(key, Need::Data(stored_piece(key.project, &piece)), queued).await?;
+        Ok((self.decrypt_data(key.project, piece.size, piece.range, stored).await?, took))
     }
 
     async fn fetch_chunk(&self, key: &Key, need: Need, queued: u64) -> Result<(Blob, Duration), Error> {
@@ -133,10 +174,12 @@ impl User {
         }
         let (found, mut pieces) = mpsc::channel(PIECES_AHEAD);
         let compare = async move {
-            let (mut sound, mut bytes) = (0, Vec::new());
+            let (mut sound, mut encoders) = (0, self.past_encoders(key.project));
             while let Some(Piece { hash, size, offset, .. }) = pieces.recv().await {
-                bytes.resize(size as usize, 0);
-                if file.read_exact_at(&mut bytes, offset).is_err() || Hash::of_bytes(&bytes) != hash {
+                let mut bytes = vec![0; size as usize];
+                if file.read_exact_at(&mut bytes, offset).is_err()
+                    || !is_chunk(&mut encoders, bytes.into(), hash)
+                {
                     break;
                 }
                 sound += size;
@@ -145,4 +188,10 @@ impl User {
         };
         tokio::try_join!(self.walk(key, content, WHOLE, found), compare).map(|((), sound)| sound)
     }
+}
+
+/// Whether one of these encoders makes this chunk of these bytes. That encoder moves to the front, for the next chunk.
+fn is_chunk(encoders: &mut [Encoder], bytes: Bytes, hash: Hash) -> bool {
+    let found = encoders.iter().position(|encoder| encoder.chunk(bytes.clone()).0.readers.root == hash);
+    found.inspect(|position| encoders.swap(0, *position)).is_some()
 }

@@ -7,9 +7,10 @@ use std::pin::pin;
 
 use futures_util::{StreamExt, TryStreamExt, stream};
 use keel_proof::Key;
-use keel_proof::content::{CHUNK_BYTES, Chunk, Content, Indexer, Piece};
+use keel_proof::content::{CHUNK_BYTES, Content, Piece};
 use tokio::sync::mpsc;
 
+use crate::private::encoder::{Encoder, Roots, Trees};
 use crate::{Error, Staged, User};
 
 /// The ranges being walked at a time, and the indexes being sent.
@@ -26,11 +27,13 @@ impl User {
         let size = |(content, range): &(Content, Range<u64>)| {
             range.end.min(content.size).saturating_sub(range.start)
         };
-        if !self.shares_chunks(from, to) || ranges.iter().map(size).sum::<u64>() <= CHUNK_BYTES {
+        if !self.shares_chunks(from, to)
+            || ranges.iter().map(size).sum::<u64>() <= Encoder::chunk_bytes(to.project)
+        {
             return self.relay(from, ranges, to).await;
         }
         match self.index(to, ranges.to_vec()).await {
-            Ok(content) => self.claim(to, content).await,
+            Ok(roots) => self.claim(to, roots).await,
             Err(error) => Err(self.explain(to, error).await),
         }
     }
@@ -58,17 +61,18 @@ impl User {
     }
 
     /// Makes the indexes over the ranges' chunks, and puts them on a quorum.
-    async fn index(&self, key: &Key, ranges: Vec<(Content, Range<u64>)>) -> Result<Content, Error> {
+    async fn index(&self, key: &Key, ranges: Vec<(Content, Range<u64>)>) -> Result<Roots, Error> {
         let walked = stream::iter(ranges).map(|(content, range)| self.chunks_of(key, content, range));
         let mut walked = pin!(walked.buffered(AT_ONCE));
-        let (mut indexer, mut indexes) = (Indexer::default(), Vec::new());
+        let (mut trees, mut indexes) = (Trees::default(), Vec::new());
         while let Some(chunks) = walked.try_next().await? {
-            chunks.into_iter().for_each(|chunk| indexer.push(chunk, &mut indexes));
+            let encoder = self.encoder(key.project).await?;
+            chunks.into_iter().for_each(|chunk| trees.push(&encoder, chunk, &mut indexes));
         }
-        let content = indexer.finish(&mut indexes);
+        let roots = trees.finish(&self.encoder(key.project).await?, &mut indexes);
         let stocked = stream::iter(indexes).map(|index| self.stock_chunk(key, index));
         stocked.buffer_unordered(AT_ONCE).try_for_each(|_| async { Ok(()) }).await?;
-        Ok(content)
+        Ok(roots)
     }
 
     /// The data chunks that make up a range. Where it cuts one, the piece is stocked as a new chunk.
@@ -79,8 +83,9 @@ impl User {
             while let Some(Piece { hash, size, range, .. }) = pieces.recv().await {
                 let mut chunk = Content { size, root: hash, depth: 0 };
                 if range != (0..size) {
-                    let cut = Chunk::new(self.fetch(key, chunk, range).await?.into());
-                    chunk = Content { size: cut.bytes.len() as u64, root: cut.hash, depth: 0 };
+                    let bytes = self.fetch(key, chunk, range).await?;
+                    let (roots, cut) = self.encoder(key.project).await?.chunk(bytes);
+                    chunk = roots.readers;
                     self.stock_chunk(key, cut).await?;
                 }
                 chunks.push(chunk);

@@ -10,15 +10,16 @@ use std::{fs, io};
 use bytes::Bytes;
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
-use keel_proof::content::{Builder, CHUNK_BYTES, Chunk, Content};
+use keel_proof::content::{CHUNK_BYTES, Content};
 use keel_proof::limits::INLINE_BYTES;
-use keel_proof::{Blob, Condition, Key, Metadata, Op, Receipt, Refusal, Right};
+use keel_proof::{Blob, Condition, Key, Metadata, Op, ProjectId, Receipt, Refusal, Right};
 use keel_wire::reply::Declined;
 use tokio::io::{AsyncRead, AsyncReadExt};
 
 use crate::core::{Done, Operation};
 use crate::handle::updates::UPDATE_PATIENCE;
-use crate::{Account, Error, Prepared, Recency, Trouble, User, WHOLE};
+use crate::private::encoder::{Builder, Encoder, Outgoing, Roots};
+use crate::{Account, Error, Prepared, PrivacyError, Recency, Trouble, User, WHOLE};
 
 /// A member that fell behind in an upload may have all of it still to fetch, at 5 MB a second.
 const BYTES_A_SECOND: u64 = 5_000_000;
@@ -29,15 +30,28 @@ const CHECK_RIGHT_AFTER: Duration = Duration::from_secs(2);
 /// Content that is ready to be saved in the project for which it was staged.
 #[derive(Clone, Debug)]
 pub struct Staged {
+    /// As readers will see it.
     pub content: Content,
+    /// As the servers have it.
+    stored: Content,
+    project: ProjectId,
     /// A file of one chunk is sent with its save. Anything else is with the ring, and has receipts.
     bytes: Blob,
     receipts: Vec<Receipt>,
 }
 
 impl Staged {
-    fn of_chunk(bytes: Bytes) -> Self {
-        Self { content: Content::of_chunk(&bytes), bytes: bytes.into(), receipts: Vec::new() }
+    fn new(
+        project: ProjectId,
+        Roots { readers, stored }: Roots,
+        bytes: Blob,
+        receipts: Vec<Receipt>,
+    ) -> Self {
+        Self { content: readers, stored, project, bytes, receipts }
+    }
+
+    pub(in crate::handle) fn roots(&self) -> Roots {
+        Roots { readers: self.content, stored: self.stored }
     }
 }
 
@@ -50,27 +64,31 @@ impl User {
         condition: Condition,
         metadata: Metadata,
     ) -> Result<Prepared, Error> {
-        let staged = if bytes.len() as u64 <= CHUNK_BYTES {
-            Staged::of_chunk(bytes)
+        let staged = if bytes.len() as u64 <= Encoder::chunk_bytes(key.project) {
+            self.stage_chunk(key, bytes).await?
         } else {
             Box::pin(self.stage(key, &bytes[..])).await?
         };
-        self.prepare_staged(key, staged, condition, metadata)
+        self.prepare_staged(key, staged, condition, metadata).await
     }
 
-    pub fn prepare_staged(
+    pub async fn prepare_staged(
         &self,
         key: &Key,
         staged: Staged,
         condition: Condition,
         metadata: Metadata,
     ) -> Result<Prepared, Error> {
-        self.sign_staged(key.clone(), Op::Save { condition, content: staged.content, metadata }, staged)
+        let metadata = self.seal(key.project, Some(staged.roots()), metadata).await?;
+        self.sign_staged(key.clone(), Op::Save { condition, content: staged.stored, metadata }, staged)
     }
 
     /// `op` names the staged content.
     pub(in crate::handle) fn sign_staged(&self, key: Key, op: Op, staged: Staged) -> Result<Prepared, Error> {
-        let Staged { bytes, receipts, .. } = staged;
+        let Staged { project, bytes, receipts, .. } = staged;
+        if project != key.project && (project.is_private() || key.project.is_private()) {
+            return Err(PrivacyError::Bypassed.into());
+        }
         let prepared = self.sign(key, op, bytes)?;
         prepared.set_receipts(receipts);
         Ok(prepared)
@@ -80,17 +98,23 @@ impl User {
     pub async fn stage(&self, key: &Key, mut source: impl AsyncRead + Unpin) -> Result<Staged, Error> {
         let mut start = Vec::new();
         (&mut source).take(CHUNK_BYTES + 1).read_to_end(&mut start).await.map_err(unreadable)?;
-        if start.len() as u64 <= CHUNK_BYTES {
-            return Ok(Staged::of_chunk(start.into()));
+        if start.len() as u64 <= Encoder::chunk_bytes(key.project) {
+            return self.stage_chunk(key, start.into()).await;
         }
         let stocked = tokio::select! {
             stocked = self.stock(key, start, source) => stocked,
             denial = self.denial(key) => return Err(denial),
         };
         match stocked {
-            Ok(content) => self.claim(key, content).await,
+            Ok(roots) => self.claim(key, roots).await,
             Err(error) => Err(self.explain(key, error).await),
         }
+    }
+
+    /// For a file of one chunk.
+    async fn stage_chunk(&self, key: &Key, bytes: Bytes) -> Result<Staged, Error> {
+        let (roots, chunk) = self.encoder(key.project).await?.chunk(bytes);
+        Ok(Staged::new(key.project, roots, chunk.into_chunk().bytes, Vec::new()))
     }
 
     /// Ends only on proof that the user may not write. Members may be slow to tell that to a user without rights.
@@ -105,10 +129,10 @@ impl User {
     /// A file that changes or vanishes meanwhile is an error, never a mix of two versions.
     pub async fn stage_file(&self, key: &Key, path: &Path) -> Result<Staged, Error> {
         let failed = || Error::io(format!("cannot read {}", path.display()));
-        let owned = path.to_owned();
-        let opened = tokio::task::spawn_blocking(move || open(&owned)).await;
+        let (owned, chunk_bytes) = (path.to_owned(), Encoder::chunk_bytes(key.project));
+        let opened = tokio::task::spawn_blocking(move || open(&owned, chunk_bytes)).await;
         let (file, before) = match opened.map_err(io::Error::other).flatten().map_err(failed())? {
-            Opened::Whole(bytes) => return Ok(Staged::of_chunk(bytes.into())),
+            Opened::Whole(bytes) => return self.stage_chunk(key, bytes.into()).await,
             Opened::Stream(file, before) => (tokio::fs::File::from_std(file), before),
         };
         let staged = self.stage(key, file).await.map_err(|error| match error {
@@ -120,10 +144,13 @@ impl User {
 
     /// Stages the content of a version of `from`. Within a project, no large file's bytes move.
     pub async fn stage_copy(&self, from: &Key, content: Content, to: &Key) -> Result<Staged, Error> {
-        if self.shares_chunks(from, to) && content.size > INLINE_BYTES {
-            return self.claim(to, content).await;
+        if !self.shares_chunks(from, to) || content.size <= INLINE_BYTES {
+            return self.relay(from, &[(content, WHOLE)], to).await;
         }
-        self.relay(from, &[(content, WHOLE)], to).await
+        match Roots::of(from.project, content) {
+            Some(roots) => self.claim(to, roots).await,
+            None => self.stage_joined(from, &[(content, WHOLE)], to).await,
+        }
     }
 
     /// Puts every chunk on a quorum, a window of them at a time. `buffer` holds the first bytes.
@@ -132,14 +159,15 @@ impl User {
         key: &Key,
         mut buffer: Vec<u8>,
         mut source: impl AsyncRead + Unpin,
-    ) -> Result<Content, Error> {
-        let (mut builder, mut window) = (Builder::default(), self.client.0.windows.open());
+    ) -> Result<Roots, Error> {
+        let (mut builder, mut window) =
+            (Builder::new(&self.encoder(key.project).await?), self.client.0.windows.open());
         let (mut chunks, mut under_way) = (Vec::new(), FuturesUnordered::new());
         loop {
-            builder.push(&buffer, &mut chunks);
+            builder.push(&self.encoder(key.project).await?, &buffer, &mut chunks);
             buffer.clear();
             for chunk in chunks.drain(..) {
-                window.begin(chunk.bytes.len() as u64);
+                window.begin(chunk.size());
                 under_way.push(self.stock_chunk(key, chunk));
             }
             // A source in memory is always ready, and hashing a window of it would hold up other tasks.
@@ -154,22 +182,23 @@ impl User {
                 }
             }
         }
-        let content = builder.finish(&mut chunks);
+        let roots = builder.finish(&self.encoder(key.project).await?, &mut chunks);
         under_way.extend(chunks.into_iter().map(|chunk| self.stock_chunk(key, chunk)));
         while under_way.next().await.transpose()?.is_some() {}
-        Ok(content)
+        Ok(roots)
     }
 
-    pub(super) async fn stock_chunk(&self, key: &Key, chunk: Chunk) -> Result<(u64, Duration), Error> {
-        let (bytes, began) = (chunk.bytes.len() as u64, Instant::now());
+    pub(super) async fn stock_chunk(&self, key: &Key, chunk: Outgoing) -> Result<(u64, Duration), Error> {
+        let (bytes, chunk, began) = (chunk.size(), chunk.into_chunk(), Instant::now());
         self.persist(key, Operation::Stock { key: key.clone(), chunk }, 2 * UPDATE_PATIENCE).await?;
         Ok((bytes, began.elapsed()))
     }
 
-    pub(super) async fn claim(&self, key: &Key, content: Content) -> Result<Staged, Error> {
+    pub(super) async fn claim(&self, key: &Key, roots: Roots) -> Result<Staged, Error> {
+        let content = roots.stored;
         let patience = UPDATE_PATIENCE + Duration::from_secs(content.size / BYTES_A_SECOND);
         match self.persist(key, Operation::Claim { key: key.clone(), content }, patience).await {
-            Ok(Done::Claimed(receipts)) => Ok(Staged { content, bytes: Blob::default(), receipts }),
+            Ok(Done::Claimed(receipts)) => Ok(Staged::new(key.project, roots, Blob::default(), receipts)),
             Ok(_) => unreachable!("a claim ends in receipts"),
             Err(error) => Err(self.explain(key, error).await),
         }
@@ -221,15 +250,15 @@ enum Opened {
 }
 
 /// A file of one chunk is read there and then, so that thousands of saves hold no files open.
-fn open(path: &Path) -> io::Result<Opened> {
+fn open(path: &Path, chunk_bytes: u64) -> io::Result<Opened> {
     let mut file = fs::File::open(path)?;
     let before = file.metadata()?;
-    if !before.is_file() || before.len() > CHUNK_BYTES {
+    if !before.is_file() || before.len() > chunk_bytes {
         return Ok(Opened::Stream(file, Box::new(before)));
     }
     let mut bytes = Vec::with_capacity(before.len() as usize);
-    io::Read::read_to_end(&mut io::Read::take(&mut file, CHUNK_BYTES + 1), &mut bytes)?;
-    if bytes.len() as u64 > CHUNK_BYTES {
+    io::Read::read_to_end(&mut io::Read::take(&mut file, chunk_bytes + 1), &mut bytes)?;
+    if bytes.len() as u64 > chunk_bytes {
         // It is growing, or is one of those that the kernel makes up as they are read.
         io::Seek::rewind(&mut file)?;
         return Ok(Opened::Stream(file, Box::new(before)));

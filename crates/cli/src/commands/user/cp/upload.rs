@@ -94,7 +94,8 @@ pub async fn upload(desk: &Desk, source: &Source, to: &Address, condition: Condi
         return Ok(copied(exists()));
     }
     let metadata = source.metadata(state.attributes);
-    let outcome = desk.user.submit(&desk.user.prepare_staged(&key, staged, condition, metadata)?).await?;
+    let outcome =
+        desk.user.submit(&desk.user.prepare_staged(&key, staged, condition, metadata).await?).await?;
     Ok(copied(match outcome.value {
         // Two writers who make one folder have nothing to disagree about.
         Outcome::Conflict { live: true, .. } if is_folder => exists(),

@@ -2,14 +2,15 @@
 
 use std::ffi::{OsStr, OsString};
 use std::fs::File;
-use std::io::{self, Read};
+use std::io;
 use std::os::fd::AsFd;
 use std::os::unix::ffi::OsStringExt;
 
 use anyhow::{Context, Result, bail, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
 use keel_client::WHOLE;
-use keel_proof::content::{Builder, CHUNK_BYTES, Content};
+use keel_proof::ProjectId;
+use keel_proof::content::Content;
 use rustix::fs::{AtFlags, FileType, Stat};
 use rustix::io::Errno;
 
@@ -110,11 +111,13 @@ impl Entry {
 
     /// Whether the entry has the bytes of an earlier state. Nothing is fetched, since that version may
     /// have expired. So a file that was joined from S3 parts counts as changed once its stamp has changed.
-    pub async fn still_holds(&self, earlier: &State) -> Result<bool> {
+    ///
+    /// `project` is the one whose content the state names.
+    pub async fn still_holds(&self, earlier: &State, desk: &Desk, project: ProjectId) -> Result<bool> {
         match self {
             _ if self.looks_like(earlier) => Ok(true),
             Self::Local(local) if local.could_hold(earlier.attributes.kind, earlier.content) => {
-                Ok(local.content().await? == earlier.content)
+                local.saves_as(earlier.content, desk, project).await
             }
             _ => Ok(false),
         }
@@ -127,7 +130,11 @@ impl Entry {
         }
         Ok(match (self, other) {
             _ if self.is_folder() => Some(Content::of_chunk(&[])),
-            (Self::Keel(a), Self::Keel(b)) => (a.content == b.content).then_some(a.content),
+            (Self::Keel(a), Self::Keel(b)) => desk
+                .user
+                .have_same_bytes((&a.key, a.content), (&b.key, b.content))
+                .await?
+                .then_some(a.content),
             (Self::Keel(file), Self::Local(local)) | (Self::Local(local), Self::Keel(file)) => {
                 local.has_bytes_of(file, desk).await?.then_some(file.content)
             }
@@ -206,33 +213,23 @@ impl LocalEntry {
         if !self.could_hold(file.attributes().kind, file.content) {
             Ok(false)
         } else if self.attributes.kind == Kind::Link {
-            Ok(self.content().await? == file.content)
+            self.saves_as(file.content, desk, file.key.project).await
         } else {
             Ok(desk.user.matches_file(&file.key, file.content, &self.path.to_path()).await?)
         }
     }
 
-    /// The content that an upload of this file or link would have.
-    async fn content(&self) -> Result<Content> {
-        let entry = self.clone();
-        let hash = move || match entry.attributes.kind {
-            Kind::Link => Ok(Content::of_chunk(&entry.read_link()?)),
-            _ => Ok(content_of(File::open(entry.path.to_path())?)?),
+    /// Whether an upload of this file or link to this project would have had this content.
+    async fn saves_as(&self, content: Content, desk: &Desk, project: ProjectId) -> Result<bool> {
+        let (entry, user) = (self.clone(), desk.user.clone());
+        let compare = move || match entry.attributes.kind {
+            Kind::Link => Ok(user.is_content_of(project, content, io::Cursor::new(entry.read_link()?))?),
+            _ => Ok(user.is_content_of(project, content, File::open(entry.path.to_path())?)?),
         };
-        on_disk(hash).await.with_context(|| format!("cannot read {}", self.path))
+        on_disk(compare).await.with_context(|| format!("cannot read {}", self.path))
     }
 }
 
 fn is_over_a_tick_ago(time: Timestamp) -> bool {
     time.seconds < Timestamp::from(keel_net::now()).seconds - TICK_SECONDS
-}
-
-fn content_of(mut file: File) -> io::Result<Content> {
-    let (mut builder, mut bytes, mut chunks) = (Builder::default(), Vec::new(), Vec::new());
-    while file.by_ref().take(CHUNK_BYTES).read_to_end(&mut bytes)? > 0 {
-        builder.push(&bytes, &mut chunks);
-        bytes.clear();
-        chunks.clear();
-    }
-    Ok(builder.finish(&mut chunks))
 }

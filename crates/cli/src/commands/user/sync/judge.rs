@@ -1,6 +1,7 @@
 //! What a sync may do with one name. These are all the rules that protect work at the destination.
 
 use anyhow::Result;
+use keel_proof::ProjectId;
 use keel_proof::content::Content;
 
 use super::record::Agreed;
@@ -20,6 +21,8 @@ pub enum Action {
 
 pub struct Judge<'a> {
     pub desk: &'a Desk,
+    /// The project of a side that is in Keel. If the other side is local, the record names that project's content.
+    pub project: ProjectId,
     pub force: bool,
     /// Whether a name that has gone from the destination was deleted on purpose. In Keel a delete is a
     /// version that someone saved. A local file that is missing holds no work, and is fetched again.
@@ -50,9 +53,10 @@ impl Judge<'_> {
         match (shared, last) {
             (Some(content), _) => return Ok(Action::SetAttributes(content)),
             _ if self.force => {}
-            (None, Some(last)) => {
-                self.protect(!old.still_holds(&last.destination).await?, Conflict::Changed)?
-            }
+            (None, Some(last)) => self.protect(
+                !old.still_holds(&last.destination, self.desk, self.project).await?,
+                Conflict::Changed,
+            )?,
             (None, None) => self.protect(latest_time(old) > earliest_time(source), Conflict::Newer)?,
         }
         Ok(Action::Copy)
@@ -63,8 +67,8 @@ impl Judge<'_> {
         match last {
             _ if self.force => Ok(()),
             Some(Agreed { destination, .. }) => {
-                let is_unchanged =
-                    stray.still_holds(&destination).await? && !has_other_mode(stray, &destination);
+                let is_unchanged = stray.still_holds(&destination, self.desk, self.project).await?
+                    && !has_other_mode(stray, &destination);
                 self.protect(!is_unchanged, Conflict::Changed)
             }
             // A folder's time is that of the last change among its names, and each of those is judged alone.

@@ -58,8 +58,13 @@ impl Plan {
         let (mut source, destination) = (source?, destination?);
         let source_time =
             source.entries.values().filter(|it| !it.is_folder()).filter_map(earliest_time).min();
+        let ((Place::Keel(in_keel), _) | (_, Place::Keel(in_keel))) = (&args.source, &args.destination)
+        else {
+            unreachable!("one side of a sync is in Keel")
+        };
         let judge = Judge {
             desk,
+            project: desk.key(in_keel).await?.project,
             force: args.force,
             respects_deletes: destination.is_some() && matches!(args.destination, Place::Keel(_)),
             first_sync_source_time: source_time.filter(|_| record.is_first_sync()),

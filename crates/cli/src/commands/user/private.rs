@@ -1,0 +1,260 @@
+//! What only private projects have: `keel project accept`, `forget`, `recovery-key` and `recover`, and their part
+//! in `create`, `show`, `share` and `unshare`.
+
+use std::collections::BTreeSet;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use borsh::{BorshDeserialize, BorshSerialize};
+use keel_client::{Error, Fingerprint, KeyHolders, PrivacyError, Recency, Role};
+use keel_proof::catalog::Project;
+use keel_proof::{ClusterId, Document, ProjectId, PublicKey, Right, SecretKey};
+use serde_json::json;
+
+use super::address::project_name;
+use super::desk::Desk;
+use super::exit::usage;
+use super::show::{self, Line, printable};
+use crate::commands::admin::files;
+
+/// Check that a private project is the one that its owner shared with you. You do this once on each machine.
+#[derive(clap::Args)]
+pub struct Accept {
+    #[arg(value_parser = project_name)]
+    name: String,
+    /// From a member, by some way other than Keel. `keel share` and `keel project show` print it.
+    #[arg(required_unless_present = "unchecked")]
+    fingerprint: Option<Fingerprint>,
+    /// Believe the servers instead. If more than f of them lie now, they may be able to read what you save.
+    #[arg(long, conflicts_with = "fingerprint")]
+    unchecked: bool,
+}
+
+/// Make a recovery key for a private project that you own. Whoever has the file can read and share the project.
+#[derive(clap::Args)]
+#[command(after_help = "Example:
+  keel project recovery-key trial /media/usb/trial.recovery")]
+pub struct NewRecoveryKey {
+    #[arg(value_parser = project_name)]
+    name: String,
+    file: PathBuf,
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+struct RecoveryKey {
+    cluster: ClusterId,
+    name: String,
+    fingerprint: Fingerprint,
+    seed: [u8; 32],
+}
+
+impl Document for RecoveryKey {
+    const KIND: &'static str = "recovery-key";
+    const FORMAT: u32 = 1;
+}
+
+pub async fn accept(desk: &Desk, Accept { name, fingerprint, .. }: &Accept) -> Result<()> {
+    match fingerprint {
+        Some(fingerprint) => desk.user.accept_project(name, fingerprint).await?,
+        None => desk.user.accept_project_unchecked(private_project(desk, name).await?).await?,
+    }
+    let text = format!("accepted keel://{name}; what you save there is encrypted for its members alone");
+    desk.show([Line { text, json: json!({ "name": name, "outcome": "accepted" }) }])
+}
+
+pub async fn forget(desk: &Desk, name: &str) -> Result<()> {
+    desk.user.client().look_up_project(name, Recency::Fresh).await?;
+    desk.user.forget_project(name);
+    let text = format!("keel://{name} may now mean another project, even one that is not private");
+    desk.show([Line { text, json: json!({ "name": name, "outcome": "forgotten" }) }])
+}
+
+pub async fn new_recovery_key(desk: &Desk, NewRecoveryKey { name, file }: &NewRecoveryKey) -> Result<()> {
+    require_unused(file)?;
+    let text = write_recovery_key(desk, name, private_project(desk, name).await?, file).await?;
+    desk.show([Line { text, json: json!({ "name": name, "recovery_key": file.display().to_string() }) }])
+}
+
+/// Makes this profile's user an owner, by the authority of a recovery key.
+pub async fn recover(desk: &Desk, file: &Path) -> Result<()> {
+    let RecoveryKey { cluster, name, fingerprint, seed } = files::read(file)?;
+    let (client, project) = (desk.user.client(), fingerprint.project);
+    ensure!(cluster == client.directory().cluster, "{} is for another cluster", file.display());
+    let rescuer = client.user(SecretKey::from_seed(seed));
+    match rescuer.accept_project(&name, &fingerprint).await {
+        Err(Error::Denied) => {
+            return Err(Error::Denied).context("this recovery key has been removed from the project");
+        }
+        accepted => accepted?,
+    }
+    rescuer.share(project, vec![(desk.user.key(), Some(Right::Own))]).await?.saved()?;
+    let shared = rescuer.key_holders(project).await?;
+    desk.user.accept_project(&name, &fingerprint_in(&shared)?).await?;
+    let text = format!(
+        "keel://{name} is yours. Remove each key that was lost with `keel unshare {name} KEY`. These hold its key:\n{}",
+        holder_lines(desk, &shared)
+    );
+    desk.show([Line { text, json: json!({ "name": name, "outcome": "recovered" }) }])
+}
+
+/// A file that exists may be the only copy of some other key.
+pub fn require_unused(file: &Path) -> Result<()> {
+    if file.symlink_metadata().is_ok() {
+        return usage(format!("{} exists already; choose another name", file.display()));
+    }
+    Ok(())
+}
+
+/// Makes the recovery key if one was asked for, and gives what to tell the project's creator.
+pub async fn after_creation(desk: &Desk, project: &Project, recovery_key: Option<&Path>) -> Result<String> {
+    let advice = match recovery_key {
+        Some(file) => write_recovery_key(desk, &project.name, project.id, file).await?,
+        None if recovery_keys(&desk.user.key_holders(project.id).await?) > 0 => {
+            "It has a recovery key.".into()
+        }
+        None => no_recovery_key(&project.name),
+    };
+    Ok(format!("It is private: servers see its files' names and sizes, but cannot read them.\n{advice}"))
+}
+
+/// Refuses a change of rights that would rest on the catalog's word for whose key `key` is.
+pub async fn check_target(
+    desk: &Desk,
+    project: &Project,
+    typed: &str,
+    key: PublicKey,
+    right: Option<Right>,
+) -> Result<()> {
+    if typed.parse() == Ok(key) {
+        return Ok(());
+    }
+    let typed = printable(typed);
+    if right.is_some() {
+        return usage(format!(
+            "a private project is shared by key, since servers could lie about a name. They say that the key of {typed} is\n  \
+             {key}\nAsk {typed} whether `keel whoami` shows the same, and then give that key in place of the name"
+        ));
+    }
+    if !desk.user.key_holders(project.id).await?.holders.contains_key(&key) {
+        return usage(format!(
+            "the key that the servers give for {typed} is no member's; see `keel project show {}`",
+            project.name
+        ));
+    }
+    Ok(())
+}
+
+/// Adds what an owner must know, or pass on, after a change of rights.
+pub async fn after_grant(
+    desk: &Desk,
+    project: &Project,
+    right: Option<Right>,
+    line: &mut Line,
+) -> Result<()> {
+    let (now, name) = (desk.user.key_holders(project.id).await?, &project.name);
+    let fingerprint = fingerprint_in(&now)?;
+    line.json["fingerprint"] = fingerprint.to_string().into();
+    line.text += &match right {
+        Some(_) => format!(
+            "\nSend them this command, by some way other than Keel:\n  keel project accept {name} {fingerprint}"
+        ),
+        None => format!("\nThe project has a new key. These hold it:\n{}", holder_lines(desk, &now)),
+    };
+    if right != Some(Right::Own) && recovery_keys(&now) == 0 {
+        line.text += &format!("\n{}", no_recovery_key(name));
+    }
+    Ok(())
+}
+
+/// Adds the keyring to `keel project show`.
+pub async fn describe(desk: &Desk, name: &str, project: ProjectId, line: &mut Line) -> Result<()> {
+    let (now, rings) =
+        tokio::try_join!(desk.user.key_holders(project), desk.user.members(project, Recency::Fresh))?;
+    let fingerprint = now.fingerprint.map(|fingerprint| fingerprint.to_string());
+    let mut rows = vec![
+        ("private", format!("{} hold its key, listed below", now.holders.len())),
+        (
+            "fingerprint",
+            fingerprint.clone().unwrap_or("not checked; see `keel project accept --help`".into()),
+        ),
+    ];
+    let with_rights = BTreeSet::from_iter(rings.iter().flat_map(|rights| rights.keys()));
+    for user in now.holders.keys().filter(|user| !with_rights.contains(user)) {
+        rows.push((
+            "warning",
+            format!("{user:.8} has no right, but holds the key; `keel unshare` changes the key"),
+        ));
+    }
+    for user in with_rights.iter().filter(|user| !now.holders.contains_key(user)) {
+        rows.push(("warning", format!("{user:.8} has a right, but not the key; `keel share` hands it over")));
+    }
+    if recovery_keys(&now) == 0 {
+        rows.push(("warning", format!("no recovery key; `keel project recovery-key {name} FILE` makes one")));
+    }
+    line.text = format!("{}\n{}\n{}", line.text, show::table(&rows), holder_lines(desk, &now));
+    line.json["fingerprint"] = fingerprint.into();
+    line.json["key_holders"] = now.holders.iter().map(|(user, holder)| {
+        json!({ "user": user.to_string(), "role": role_name(holder.role), "added_by": holder.added_by.to_string() })
+    }).collect();
+    Ok(())
+}
+
+/// The file is on the disk before the key counts for anything, so a crash leaves no recovery key that nobody has.
+async fn write_recovery_key(desk: &Desk, name: &str, project: ProjectId, file: &Path) -> Result<String> {
+    let (secret, cluster) = (keel_net::random_key(), desk.user.client().directory().cluster);
+    let fingerprint = fingerprint_in(&desk.user.key_holders(project).await?)?;
+    files::write(
+        file,
+        &RecoveryKey { cluster, name: name.into(), fingerprint, seed: secret.seed() }.to_text(),
+    )?;
+    let file = file.display();
+    let added = desk.user.add_recovery_key(project, secret.public()).await;
+    added.with_context(|| format!("do not rely on {file}; make another with `keel project recovery-key`"))?;
+    Ok(format!(
+        "Wrote a recovery key to {file}. Keep it secret, and off this machine. `keel project recover {file}` takes it."
+    ))
+}
+
+async fn private_project(desk: &Desk, name: &str) -> Result<ProjectId> {
+    match desk.user.client().project(name).await?.id {
+        project if project.is_private() => Ok(project),
+        _ => usage(format!("keel://{name} is not private")),
+    }
+}
+
+fn fingerprint_in(holders: &KeyHolders) -> Result<Fingerprint, Error> {
+    Ok(holders.fingerprint.ok_or(PrivacyError::NotAccepted)?)
+}
+
+fn recovery_keys(now: &KeyHolders) -> usize {
+    now.holders.values().filter(|holder| holder.role == Role::Recovery).count()
+}
+
+fn no_recovery_key(name: &str) -> String {
+    format!(
+        "It has no recovery key. If its members lose their keys, its files are lost for good: not even the \
+         administrators can read them. To make one:\n  keel project recovery-key {name} FILE"
+    )
+}
+
+/// Only keys are shown, since names would be the catalog's word.
+fn holder_lines(desk: &Desk, now: &KeyHolders) -> String {
+    let who = |key: &PublicKey| if *key == desk.user.key() { "you".into() } else { format!("{key:.8}") };
+    let lines = now.holders.iter().map(|(user, holder)| {
+        let remark = if *user == desk.user.key() {
+            "you".into()
+        } else {
+            format!("added by {}", who(&holder.added_by))
+        };
+        format!("  {user}  {:<12}  {remark}", role_name(holder.role))
+    });
+    Vec::from_iter(lines).join("\n")
+}
+
+fn role_name(role: Role) -> &'static str {
+    match role {
+        Role::Member => "member",
+        Role::Owner => "owner",
+        Role::Recovery => "recovery key",
+    }
+}

@@ -1,0 +1,196 @@
+//! Private projects, through the real commands and the library, on servers that do not lie.
+
+use std::fs;
+
+use keel_client::{Error, Pick, PrivacyError, Recency, WHOLE};
+use keel_proof::content::Content;
+use keel_proof::{Condition, Hash, Key, Metadata, Op};
+
+use crate::harness::{Cluster, PATIENCE};
+use crate::projects::Shell;
+
+const MIB: usize = 1024 * 1024;
+
+fn noise(length: usize) -> Vec<u8> {
+    (0u32..).flat_map(|index| Hash::of("noise", &index).0).take(length).collect()
+}
+
+/// Runs the `keel project accept` command that `keel share` printed.
+#[track_caller]
+fn accept(colleague: &Shell, shared: &str) {
+    colleague.run(shared.lines().find_map(|line| line.trim().strip_prefix("keel ")).unwrap());
+}
+
+#[test]
+fn the_commands_work_in_a_private_project_as_in_any_other() {
+    let cluster = Cluster::start();
+    let user = Shell::new(&cluster);
+    // Around each size at which a file is stored in another way.
+    let sizes = [0, 1, 65_344, 65_345, 65_536, 131_073, MIB - 16_384, MIB - 16_383, MIB, 5 * MIB];
+    sizes.iter().for_each(|size| user.write(&format!("here/{size}"), noise(*size)));
+    user.script(&format!(
+        "keel project create trial --private | grep 'no recovery key'
+         keel project create trial --private
+         keel project create other --private
+         keel project ls | grep 'trial.*private'
+         ln -s 1 here/link; mkdir here/empty; chmod 750 here/1
+         keel sync here keel://trial/a
+         keel sync --checksum here keel://trial/a | grep 'nothing to do'
+         keel verify -r keel://trial/a/ --local here
+
+         keel cp -r keel://trial/a keel://trial/b
+         keel mv -r keel://trial/b keel://trial/c
+         keel cp -r keel://trial/c keel://demo/d
+         keel cp -r keel://demo/d keel://other/e
+         keel sync keel://trial/a keel://other/e | grep 'nothing to do'
+         keel sync keel://other/e back
+         diff -r here back; test -x back/1 -a -L back/link
+
+         touch back/{large} back/1; printf new | tee here/{large} > here/1
+         keel sync here keel://other/e --force
+         keel sync keel://other/e back
+         diff -r here back
+         keel restore keel://other/e/{large} --version 1
+         keel cat keel://trial/c/{large} > large; keel cat keel://other/e/{large} | cmp - large
+
+         keel certificate export keel://trial/c/{large} cert
+         keel certificate check cert --local large | grep 'when encrypted'",
+        large = 5 * MIB
+    ));
+    assert_eq!(user.read("large"), Some(noise(5 * MIB)));
+    assert_eq!(user.json("stat keel://trial/a/131073", "size"), [131_073]);
+    let listed = user.json("ls keel://trial/c/", "size");
+    assert!(sizes.iter().all(|size| listed.contains(&(*size).into())), "{listed:?}");
+    user.write("large", [&noise(5 * MIB)[1..], b"x"].concat());
+    user.fails("certificate check cert --local large", 7, "not shown to be of");
+    user.fails("project create trial", 4, "another project");
+    user.fails("project create demo --private", 4, "another project");
+
+    user.run("rm -r keel://other/");
+    user.run("project rm other --erase-history");
+    user.fails("project create other", 7, "keel project forget other");
+    user.run("project forget other");
+    user.run("project create other");
+}
+
+#[tokio::test]
+async fn a_private_file_is_read_by_range_and_sent_and_fetched_only_where_it_differs() {
+    let cluster = Cluster::start();
+    let user = cluster.profile().connect().unwrap().with_patience(PATIENCE);
+    let (client, mut bytes) = (user.client(), noise(24 * MIB));
+    let project = user.create_private_project("trial", client.site(), 1).await.unwrap().id;
+    let (key, meter) = (Key::new(project, "file"), client.endpoint().meter());
+    for size in [100_000, bytes.len()] {
+        user.save(&key, bytes[..size].to_vec().into(), Condition::Always).await.unwrap().saved().unwrap();
+        for range in [0..1, 16_383..16_385, 99_999..100_001, 5..5, 7_000_000..9_000_000, size..size + 9] {
+            let read =
+                user.read(&key, Pick::Latest, range.start as u64..range.end as u64, Recency::Fresh).await;
+            assert_eq!(read.unwrap().bytes, bytes[range.start.min(size)..range.end.min(size)]);
+        }
+    }
+
+    bytes.splice(9_000_000..9_000_000, *b"inserted");
+    let sent = meter.sent();
+    user.save(&key, bytes.clone().into(), Condition::Always).await.unwrap().saved().unwrap();
+    assert!(meter.sent() - sent < bytes.len() as u64 / 2, "{}", meter.sent() - sent);
+    let content =
+        user.stat(&key, Pick::Latest, Recency::Fresh).await.unwrap().value.unwrap().content.unwrap();
+    let sent = meter.sent();
+    let copy = user.stage_copy(&key, content, &Key::new(project, "copy")).await.unwrap();
+    assert!(copy.content == content && meter.sent() - sent < MIB as u64);
+
+    let folder = tempfile::tempdir().unwrap();
+    let draft =
+        keel_client::Draft::open(fs::File::open(&folder).unwrap().into(), "file".as_ref(), 0o600).unwrap();
+    std::io::Write::write_all(&mut draft.file(), &[&bytes[..22 * MIB], b"wrong"].concat()).unwrap();
+    let received = meter.received();
+    user.download_draft(&key, content, &draft).await.unwrap();
+    draft.publish().unwrap();
+    assert!(fs::read(folder.path().join("file")).unwrap() == bytes);
+    assert!(meter.received() - received < bytes.len() as u64 / 2);
+    assert!(user.fetch(&key, content, WHOLE).await.unwrap() == bytes);
+}
+
+#[tokio::test]
+async fn no_call_of_the_library_sends_plain_text_to_a_private_project() {
+    let cluster = Cluster::start();
+    let user = cluster.profile().connect().unwrap().with_patience(PATIENCE);
+    let public = Key::new(user.client().project("demo").await.unwrap().id, "file");
+    let key =
+        Key::new(user.create_private_project("trial", user.client().site(), 1).await.unwrap().id, "file");
+    let (condition, metadata) =
+        (Condition::Always, Metadata::from([("patient".into(), b"Ada".to_vec().into())]));
+    let staged = user.stage(&public, &b"plain"[..]).await.unwrap();
+    for prepared in [
+        user.prepare(key.clone(), Op::Save { condition, content: Content::of_chunk(&[]), metadata }),
+        user.prepare(key.clone(), Op::Share { grants: Vec::new() }),
+        user.prepare_staged(&key, staged, condition, Metadata::new()).await,
+    ] {
+        assert!(matches!(prepared, Err(Error::Privacy(PrivacyError::Bypassed))), "{prepared:?}");
+    }
+}
+
+#[test]
+fn sharing_hands_over_the_key_in_every_ring_and_unsharing_changes_it() {
+    let cluster = Cluster::start();
+    let (owner, colleague) = (Shell::new(&cluster), Shell::stranger(&cluster));
+    let key = colleague.profile.key().public();
+    owner.write("here/z", noise(3 * MIB));
+    owner.script(
+        "keel project create trial --private; keel sync here keel://trial/; keel cp here/z keel://trial/a
+         keel admin split --at trial/m --yes",
+    );
+    colleague.fails("cat keel://trial/z", 6, "may not read");
+    let name = owner.json("whoami", "name").remove(0);
+    owner.fails(&format!("share trial {}", name.as_str().unwrap()), 2, "shared by key");
+
+    let shared = owner.run(&format!("share trial {key} --right write"));
+    colleague.run("cp keel://trial/z z");
+    assert_eq!(colleague.read("z"), owner.read("here/z"));
+    colleague.fails("cp z keel://trial/y", 6, "keel project accept");
+    assert!(colleague.json("project show trial", "fingerprint")[0].is_null());
+    accept(&colleague, &shared);
+    colleague.run("cp z keel://trial/y");
+    colleague.fails(&format!("share trial {key} --right owner"), 6, "only an owner");
+
+    let before = owner.json("stat keel://trial/y", "root");
+    assert!(!owner.run(&format!("unshare trial {key}")).contains(&format!("{key}  member")));
+    colleague.fails("cat keel://trial/y", 6, "may not read");
+    colleague.fails("cp z keel://trial/y", 6, "may not read");
+    owner.script(
+        "keel sync --checksum here keel://trial/ | grep 'nothing to do'
+         keel mv keel://trial/a keel://trial/x; keel cp keel://trial/z keel://trial/w; keel cp here/z keel://trial/y
+         for name in w x y z; do keel cat keel://trial/$name | cmp - here/z; done",
+    );
+    assert_ne!(owner.json("stat keel://trial/y", "root"), before);
+}
+
+#[test]
+fn a_recovery_key_gets_a_private_project_back_and_the_administrators_cannot() {
+    let cluster = Cluster::start();
+    let (founder, heir) = (Shell::new(&cluster), Shell::stranger(&cluster));
+    let key = heir.profile.key().public();
+    founder.run("project create trial --private --recovery-key trial.recovery");
+    founder.fails("project recovery-key trial trial.recovery", 2, "exists already");
+    founder.run("cp keel://demo/hello.txt keel://trial/");
+    founder.run(&format!("admin set-owner trial {key} --yes"));
+
+    assert!(heir.run("ls keel://trial").contains("hello.txt"));
+    for command in ["cat keel://trial/hello.txt", "sync keel://trial/ here", &format!("share trial {key}")] {
+        heir.fails(command, 6, "you do not hold its key");
+    }
+    heir.fails("cp - keel://trial/new", 6, "you do not hold its key");
+    assert!(heir.read("here/hello.txt").is_none());
+    assert!(founder.run("project show trial").contains("has a right, but not the key"));
+
+    heir.write("trial.recovery", founder.read("trial.recovery").unwrap());
+    assert!(heir.run("project recover trial.recovery").contains(&founder.profile.key().public().to_string()));
+    assert_eq!(heir.run("cat keel://trial/hello.txt"), founder.run("cat keel://demo/hello.txt"));
+    heir.run("cp - keel://trial/new");
+
+    // The founder may have kept the file.
+    assert!(
+        heir.run(&format!("unshare trial {}", founder.profile.key().public())).contains("no recovery key")
+    );
+    founder.fails("project recover trial.recovery", 6, "recovery key has been removed");
+}

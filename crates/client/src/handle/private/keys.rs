@@ -1,0 +1,196 @@
+//! Getting a private project's keys: any that will decrypt, and the current one for encrypting.
+//!
+//! A ring cannot protect a save by refusing an old key, since a dishonest member has the bytes by then. So a writer
+//! encrypts only with a key that was current at most [`LEASE`] ago, and a change of key waits that long to take effect.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use keel_proof::{Found, Key, ProjectId, Query, Time};
+use parking_lot::Mutex;
+
+use crate::handle::updates::UPDATE_PATIENCE;
+use crate::private::cipher::{Keys, ProjectKey};
+use crate::private::encoder::Encoder;
+use crate::private::keyring::Keyring;
+use crate::private::trust::Known;
+use crate::{Error, Fingerprint, PrivacyError, Recency, User};
+
+pub(super) const LEASE: Duration = Duration::from_secs(5);
+
+/// A nearby server's copy renews the lease, if it is no older than this and comes within this time.
+const NEARBY_AGE: Duration = Duration::from_secs(2);
+const NEARBY_PATIENCE: Duration = Duration::from_secs(1);
+
+/// A writer renews a lease of this age in the background, so that a busy writer never waits for one.
+const RENEWAL_AGE: Duration = Duration::from_secs(3);
+
+/// What is kept in memory of one private project.
+#[derive(Default)]
+pub(super) struct Cached {
+    /// What the keyring with this fingerprint gave the user.
+    opened: Mutex<Option<(Option<Fingerprint>, Opened)>>,
+    /// The latest time at which the keyring is known to have had no newer key.
+    confirmed: Mutex<Time>,
+    /// Held while the keyring is read for a save or a read, so that many of those share one request.
+    reading: Arc<tokio::sync::Mutex<()>>,
+}
+
+pub(super) type Opened = Result<Arc<Keys>, PrivacyError>;
+
+/// A keyring as the ring has it now.
+pub(super) struct Log {
+    pub keyring: Arc<Keyring>,
+    /// Invalid entries count too.
+    pub length: u64,
+    as_of: Time,
+}
+
+impl Cached {
+    /// Whether the keyring was confirmed no more than `age` before `time`. A clock that was set back ends the lease.
+    fn is_confirmed(&self, time: Time, age: Duration) -> bool {
+        (time - age..=keel_net::now()).contains(&self.confirmed.lock())
+    }
+}
+
+impl User {
+    /// ⚠ Ask for it when the plain text is in hand, and again for each later piece.
+    pub(in crate::handle) async fn encoder(&self, project: ProjectId) -> Result<Encoder, Error> {
+        match Encoder::public(project) {
+            Some(encoder) => Ok(encoder),
+            None => self.current_key(project).await.map(Encoder::private),
+        }
+    }
+
+    pub(super) async fn current_key(&self, project: ProjectId) -> Result<Arc<ProjectKey>, Error> {
+        let (cached, began) = (self.cached(project), keel_net::now());
+        if !cached.is_confirmed(began, LEASE) {
+            let _reading = cached.reading.lock().await;
+            if !cached.is_confirmed(began, LEASE) {
+                Box::pin(self.renew_lease(project)).await?;
+            }
+        } else if !cached.is_confirmed(began, RENEWAL_AGE)
+            && let Ok(reading) = Arc::clone(&cached.reading).try_lock_owned()
+        {
+            let user = self.clone();
+            // If it fails, the save that outlives the lease tries again, and reports the error.
+            tokio::spawn(async move { (Box::pin(user.renew_lease(project)).await, reading).0 });
+        }
+        let keys = self.known_keys(project)?;
+        self.require_accepted(project)?;
+        Ok(Arc::clone(keys.current()))
+    }
+
+    /// The user's keys, up to this generation if the project has it. The outer error is a failure to find out.
+    pub(super) async fn keys_up_to(&self, project: ProjectId, generation: u32) -> Result<Opened, Error> {
+        let has_it = |keys: &Opened| keys.as_ref().is_ok_and(|keys| keys.has(generation));
+        let keys = self.known_keys(project);
+        if has_it(&keys) {
+            return Ok(keys);
+        }
+        let cached = self.cached(project);
+        let _reading = cached.reading.lock().await;
+        if !has_it(&self.known_keys(project)) {
+            _ = Box::pin(self.with_patience(NEARBY_PATIENCE).read_keyring(project, Recency::NEVER_BACKWARD))
+                .await;
+        }
+        if !has_it(&self.known_keys(project)) {
+            Box::pin(self.read_keyring(project, Recency::Fresh)).await?;
+        }
+        Ok(self.known_keys(project))
+    }
+
+    /// What the remembered keyring gives the user. Nothing is sent.
+    pub(super) fn known_keys(&self, project: ProjectId) -> Opened {
+        let (keyring, cached) = (self.known_keyring(project), self.cached(project));
+        let mut opened = cached.opened.lock();
+        opened.take_if(|(of, _)| *of != keyring.fingerprint());
+        opened
+            .get_or_insert_with(|| (keyring.fingerprint(), keyring.open(self.session.secret()).map(Arc::new)))
+            .1
+            .clone()
+    }
+
+    /// Anyone can found a private project and wrap its key for this user. So holding a key shows nothing about who
+    /// else does, until the user has checked the keyring against a fingerprint.
+    pub(super) fn require_accepted(&self, project: ProjectId) -> Result<(), PrivacyError> {
+        let trust = self.private.trust.lock();
+        let is_accepted =
+            |known: &Known| known.accepted.is_some() || known.keyring.founder() == Some(self.key());
+        if trust.keyring(project).is_some_and(is_accepted) { Ok(()) } else { Err(PrivacyError::NotAccepted) }
+    }
+
+    pub(super) fn known_keyring(&self, project: ProjectId) -> Arc<Keyring> {
+        let known = self.private.trust.lock().keyring(project).map(|known| Arc::clone(&known.keyring));
+        known.unwrap_or_else(|| Keyring::empty(self.client.directory().cluster, project).into())
+    }
+
+    /// Brings the remembered keyring up to date.
+    pub(super) async fn read_keyring(&self, project: ProjectId, recency: Recency) -> Result<Log, Error> {
+        let log = self.read_keyring_from((*self.known_keyring(project)).clone(), recency).await?;
+        self.learn_keyring(&log.keyring, None);
+        let cached = self.cached(project);
+        let mut confirmed = cached.confirmed.lock();
+        *confirmed =
+            log.as_of.max(Some(*confirmed).filter(|time| *time <= keel_net::now()).unwrap_or_default());
+        Ok(log)
+    }
+
+    /// Verifies the entries that follow this keyring's. Nothing is remembered.
+    pub(super) async fn read_keyring_from(
+        &self,
+        mut keyring: Keyring,
+        recency: Recency,
+    ) -> Result<Log, Error> {
+        let (project, began) = (keyring.project(), keel_net::now());
+        let (mut position, verifier) = (keyring.position(), self.verifier());
+        let (mut recency, mut first_stamp) = (recency, None);
+        loop {
+            let query = Query::Keyring { project, from: position };
+            let (reading, evidence) = self.ask(&Key::new(project, ""), query, None, recency).await?;
+            let Found::Keyring { entries, has_more } = reading.found else {
+                unreachable!("a keyring was looked up")
+            };
+            if first_stamp.is_none() && !keyring.ends_with(entries.first()) {
+                return Err(PrivacyError::KeyringRolledBack.into());
+            }
+            let stamp =
+                if recency == Recency::Fresh { began } else { evidence.certificate.head.time.min(began) };
+            let as_of = *first_stamp.get_or_insert(stamp);
+            for entry in entries {
+                keyring.apply(&verifier, position, &entry);
+                position += 1;
+            }
+            if !has_more {
+                return Ok(Log { keyring: keyring.into(), length: position, as_of });
+            }
+            recency = Recency::NEVER_BACKWARD;
+        }
+    }
+
+    /// The first use of a private project also pins its name.
+    pub(super) fn learn_keyring(&self, keyring: &Arc<Keyring>, accepted: Option<Time>) {
+        let (project, name) = (keyring.project(), self.client.name_of(keyring.project()));
+        self.change_trust(|trust| {
+            trust.learn(project, Known { keyring: Arc::clone(keyring), accepted });
+            if let Some(name) = name.filter(|name| trust.pinned(name).is_none()) {
+                trust.pin(&name, Some(project));
+            }
+        });
+    }
+
+    async fn renew_lease(&self, project: ProjectId) -> Result<(), Error> {
+        let nearby = self.with_patience(NEARBY_PATIENCE);
+        if nearby.read_keyring(project, Recency::Within(NEARBY_AGE)).await.is_ok()
+            && self.known_keys(project).is_ok()
+        {
+            return Ok(());
+        }
+        let patient = self.with_patience(self.patience.unwrap_or(UPDATE_PATIENCE));
+        patient.read_keyring(project, Recency::Fresh).await.map(drop)
+    }
+
+    fn cached(&self, project: ProjectId) -> Arc<Cached> {
+        Arc::clone(self.private.cached.lock().entry(project).or_default())
+    }
+}

@@ -1,0 +1,137 @@
+//! Changing who holds a private project's key, and checking that a keyring is the one that its owners mean.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use keel_proof::catalog::Project;
+use keel_proof::{Blob, Op, Outcome, ProjectId, PublicKey, Refusal, Right, Time};
+
+use super::keys::{LEASE, Log};
+use crate::handle::settings::{Grant, OVERTAKEN};
+use crate::private::keyring::Keyring;
+use crate::{Certified, Error, Fingerprint, Holder, PrivacyError, Recency, Role, User};
+
+/// An entry is made again only when another owner's got ahead of it.
+const ATTEMPTS: usize = 16;
+
+/// No ring takes a request from a client whose clock is this far behind its own.
+const LONGEST_WAIT: Duration = Duration::from_secs(70);
+
+/// A private project's keyring, as verified against its owners' signatures.
+#[derive(Clone, Debug)]
+pub struct KeyHolders {
+    pub holders: BTreeMap<PublicKey, Holder>,
+    /// `None` until this user has accepted the project, since the servers could have chosen it.
+    pub fingerprint: Option<Fingerprint>,
+}
+
+impl User {
+    pub async fn key_holders(&self, project: ProjectId) -> Result<KeyHolders, Error> {
+        let keyring = self.read_keyring(project, Recency::Fresh).await?.keyring;
+        let fingerprint = keyring.fingerprint().filter(|_| self.require_accepted(project).is_ok());
+        Ok(KeyHolders { holders: keyring.holders().clone(), fingerprint })
+    }
+
+    /// Pins the name to the fingerprint's project, and checks that the keyring has the fingerprint's entry. Only then
+    /// may this user save in the project, unless they founded it. The pin stays even if the check fails.
+    pub async fn accept_project(&self, name: &str, fingerprint: &Fingerprint) -> Result<(), Error> {
+        let project = fingerprint.project;
+        self.change_trust(|trust| trust.pin(name, Some(project)));
+        if self.client.look_up_project(name, Recency::Fresh).await?.is_none_or(|found| found.id != project) {
+            return Err(PrivacyError::NameChanged(name.into()).into());
+        }
+        // From the start, since what this user was shown before may be a fork.
+        let empty = Keyring::empty(self.client.directory().cluster, project);
+        let keyring = self.read_keyring_from(empty, Recency::Fresh).await?.keyring;
+        let known = self.known_keyring(project);
+        if !keyring.includes(fingerprint) || (known.includes(fingerprint) && !keyring.extends(&known)) {
+            return Err(PrivacyError::KeyringRolledBack.into());
+        }
+        self.learn_keyring(&keyring, Some(keel_net::now()));
+        Ok(())
+    }
+
+    /// As [`Self::accept_project`], with whatever the servers show now.
+    pub async fn accept_project_unchecked(&self, project: ProjectId) -> Result<(), Error> {
+        let keyring = self.read_keyring(project, Recency::Fresh).await?.keyring;
+        keyring.fingerprint().ok_or(PrivacyError::NoKeyring)?;
+        self.learn_keyring(&keyring, Some(keel_net::now()));
+        Ok(())
+    }
+
+    /// Makes this key an owner that lasts only while this user is one. Its secret must be safe on a disk already.
+    pub async fn add_recovery_key(&self, project: ProjectId, key: PublicKey) -> Result<(), Error> {
+        self.change_holders(project, &[(key, Some(Right::Own))], Role::Recovery).await?.saved().map(drop)
+    }
+
+    /// Gives a new private project its first key, unless it has one.
+    pub(in crate::handle) async fn found_keyring(&self, project: &Project) -> Result<(), Error> {
+        for _ in 0..ATTEMPTS {
+            let log = self.read_keyring(project.id, Recency::Fresh).await?;
+            if log.keyring.founder().is_some() {
+                return Ok(());
+            }
+            let entry = log.keyring.found(project, self.session.secret(), log.length, keel_net::entropy())?;
+            let outcome = self.append(log, entry, Vec::new()).await?;
+            if outcome.value != OVERTAKEN {
+                return outcome.saved().map(drop);
+            }
+        }
+        Err(Error::Refused(Refusal::Outdated))
+    }
+
+    /// Changes these users' rights and the keyring together. Anyone who becomes an owner gets `owners_role`. After a
+    /// removal, it returns only once no writer can still be using the old key.
+    pub(in crate::handle) async fn change_holders(
+        &self,
+        project: ProjectId,
+        grants: &[Grant],
+        owners_role: Role,
+    ) -> Result<Certified<Outcome>, Error> {
+        let asked = BTreeMap::from_iter(grants.iter().copied());
+        for _ in 0..ATTEMPTS {
+            let log = self.read_keyring(project, Recency::Fresh).await?;
+            let role = |user, right| match (right, log.keyring.holders().get(user)) {
+                (Right::Own, Some(Holder { role: Role::Recovery, .. })) => Role::Recovery,
+                (Right::Own, _) => owners_role,
+                _ => Role::Member,
+            };
+            let changes = asked.iter().map(|(user, right)| (*user, right.map(|right| role(user, right))));
+            let changes = log.keyring.with_consequences(changes.collect());
+            let entry =
+                log.keyring.change(self.session.secret(), log.length, &changes, keel_net::entropy())?;
+            self.require_accepted(project)?;
+
+            let grants =
+                Vec::from_iter(changes.keys().map(|user| (*user, asked.get(user).copied().flatten())));
+            let decided = self.append(log, entry, grants.clone()).await?;
+            if decided.value == OVERTAKEN {
+                continue;
+            }
+            self.copy_grants(project, &decided, &grants).await?;
+            if decided.saved().is_ok() && changes.values().any(Option::is_none) {
+                outlast_leases(decided.certificate.head.time).await;
+            }
+            return Ok(decided);
+        }
+        Err(Error::Refused(Refusal::Outdated))
+    }
+
+    /// An entry that is saved is remembered at once, so that servers cannot hide it from its own author.
+    async fn append(&self, log: Log, entry: Blob, grants: Vec<Grant>) -> Result<Certified<Outcome>, Error> {
+        let (mut keyring, position) = (Arc::unwrap_or_clone(log.keyring), log.length);
+        let is_valid = keyring.apply(&self.verifier(), position, &entry);
+        assert!(is_valid, "a keyring takes the entry that it made");
+        let outcome = self.decide(keyring.project(), Op::AppendToKeyring { position, entry, grants }).await?;
+        if outcome.saved().is_ok() {
+            self.learn_keyring(&keyring.into(), None);
+        }
+        Ok(outcome)
+    }
+}
+
+/// Every lease on the old key rests on a head that was stamped by `changed`, or on a fresh read that began before now.
+async fn outlast_leases(changed: Time) {
+    tokio::time::sleep((LEASE + changed.since(keel_net::now())).min(LONGEST_WAIT)).await;
+}

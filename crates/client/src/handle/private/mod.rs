@@ -1,0 +1,74 @@
+//! Where a user's calls meet the cryptography of private projects (see [`crate::private`]).
+
+mod keys;
+mod members;
+mod versions;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use keel_proof::ProjectId;
+use parking_lot::Mutex;
+
+use super::User;
+use crate::Error;
+use crate::private::trust::Trust;
+use keys::Cached;
+pub use members::KeyHolders;
+pub(super) use versions::{stored_piece, stored_span};
+
+/// What one user knows of private projects.
+#[derive(Default)]
+pub(super) struct PrivateProjects {
+    trust: Mutex<Trust>,
+    /// How often `trust` has changed.
+    revision: AtomicU64,
+    cached: Mutex<BTreeMap<ProjectId, Arc<Cached>>>,
+}
+
+impl User {
+    pub(crate) fn trust(&self) -> Trust {
+        self.private.trust.lock().clone()
+    }
+
+    pub(crate) fn trust_revision(&self) -> u64 {
+        self.private.revision.load(Ordering::Acquire)
+    }
+
+    /// Takes in what the profile remembers.
+    pub(crate) fn recall_trust(&self, mut remembered: Trust) {
+        self.change_trust(|trust| {
+            remembered.merge(trust);
+            *trust = remembered;
+        });
+    }
+
+    fn change_trust(&self, change: impl FnOnce(&mut Trust)) {
+        let mut trust = self.private.trust.lock();
+        let before = trust.clone();
+        change(&mut trust);
+        if *trust != before {
+            self.private.revision.fetch_add(1, Ordering::Release);
+        }
+    }
+
+    /// ⚠ Every request passes this. It refuses a project that has the name of another, which the user knows as private.
+    pub(super) fn check_name(&self, project: ProjectId) -> Result<(), Error> {
+        let trust = self.private.trust.lock();
+        match trust.has_names().then(|| self.client.name_of(project)).flatten() {
+            Some(name) => Ok(trust.check_name(&name, project)?),
+            None => Ok(()),
+        }
+    }
+
+    /// The private project that this user knows by this name.
+    pub fn pinned_project(&self, name: &str) -> Option<ProjectId> {
+        self.private.trust.lock().pinned(name)
+    }
+
+    /// Lets the name of a private project mean another project from now on, even one that is not private.
+    pub fn forget_project(&self, name: &str) {
+        self.change_trust(|trust| trust.pin(name, None));
+    }
+}

@@ -1,0 +1,194 @@
+//! Sealing what a save carries, and opening what a read returns. In a project that is not private, each of these
+//! leaves things as they are.
+
+use std::io::{self, Read, Seek};
+use std::ops::Range;
+
+use bytes::Bytes;
+use keel_proof::call::{Action, Call};
+use keel_proof::content::{CHUNK_BYTES, Content, Piece};
+use keel_proof::upload::Upload;
+use keel_proof::{Blob, Hash, Metadata, ProjectId, Version};
+
+use crate::private::cipher::{Kind, generation_of, stored_range, stored_size};
+use crate::private::encoder::{Builder, Encoder, Roots};
+use crate::private::envelope;
+use crate::{Error, PrivacyError, User};
+
+impl User {
+    /// The metadata to send with this content, or with none when an upload begins.
+    pub(in crate::handle) async fn seal(
+        &self,
+        project: ProjectId,
+        roots: Option<Roots>,
+        metadata: Metadata,
+    ) -> Result<Metadata, Error> {
+        if !project.is_private() {
+            return Ok(metadata);
+        }
+        let key = self.current_key(project).await?;
+        envelope::seal(&key, keel_net::entropy(), roots, metadata).map_err(Error::Invalid)
+    }
+
+    /// `roots` are those of the staged content that the call names, if any.
+    pub(in crate::handle) async fn seal_call(
+        &self,
+        project: ProjectId,
+        mut call: Call,
+        roots: Option<Roots>,
+    ) -> Result<Call, Error> {
+        if !project.is_private() {
+            return Ok(call);
+        }
+        // A token is made from an ETag. The secret is the user's own, so a retry matches even after a change of key.
+        let hide = |token: Hash| Hash::of("keel/private-token/1", &(self.session.secret().seed(), token));
+        (call.token, call.alias) = (call.token.map(hide), call.alias.map(hide));
+        match &mut call.action {
+            Action::Save { content, metadata, .. } | Action::SavePart { content, metadata, .. } => {
+                let roots = roots.filter(|roots| roots.readers == *content).ok_or(PrivacyError::Bypassed)?;
+                *metadata = self.seal(project, Some(roots), std::mem::take(metadata)).await?;
+                *content = roots.stored;
+            }
+            Action::BeginUpload { metadata } => {
+                *metadata = self.seal(project, None, std::mem::take(metadata)).await?
+            }
+            _ => {}
+        }
+        Ok(call)
+    }
+
+    /// Opens each of these versions, and fails if one does not open.
+    pub(in crate::handle) async fn open_all(
+        &self,
+        project: ProjectId,
+        versions: Vec<&mut Version>,
+    ) -> Result<(), Error> {
+        Ok(self.open_each(project, versions).await??)
+    }
+
+    /// For a listing, which one bad version must not spoil. A version that does not open is marked, so that reading its
+    /// content fails. The inner error is the first such.
+    pub(in crate::handle) async fn open_each(
+        &self,
+        project: ProjectId,
+        versions: Vec<&mut Version>,
+    ) -> Result<Result<(), PrivacyError>, Error> {
+        let saves = versions.iter().filter(|version| project.is_private() && version.content.is_some());
+        let Some(generation) = saves.map(|version| envelope::generation(&version.metadata)).max() else {
+            return Ok(Ok(()));
+        };
+        let keys = self.keys_up_to(project, generation).await?;
+        let open = |version| envelope::open_version(keys.as_deref().map_err(Clone::clone), version);
+        Ok(versions.into_iter().map(open).fold(Ok(()), Result::and))
+    }
+
+    /// An upload that does not open is left with no metadata. The inner error says why.
+    pub(in crate::handle) async fn open_upload(
+        &self,
+        project: ProjectId,
+        upload: &mut Upload,
+    ) -> Result<Result<(), PrivacyError>, Error> {
+        if !project.is_private() {
+            return Ok(Ok(()));
+        }
+        let sealed = std::mem::take(&mut upload.metadata);
+        let keys = self.keys_up_to(project, envelope::generation(&sealed)).await?;
+        Ok(keys
+            .and_then(|keys| envelope::open(&keys, None, &sealed))
+            .map(|(_, metadata)| upload.metadata = metadata))
+    }
+
+    /// Opens a version that did not come from a read, such as an exported certificate's. Nothing is sent.
+    pub fn open_version(&self, project: ProjectId, mut version: Version) -> Result<Version, Error> {
+        if project.is_private() {
+            envelope::open_version(self.known_keys(project).as_deref().map_err(Clone::clone), &mut version)?;
+        }
+        Ok(version)
+    }
+
+    /// Refuses the content of a listed version that did not open.
+    pub(in crate::handle) fn require_readable(
+        &self,
+        project: ProjectId,
+        content: Content,
+    ) -> Result<(), Error> {
+        if project.is_private() && envelope::is_unreadable(content) {
+            return Err(self.known_keys(project).err().unwrap_or(PrivacyError::Undecryptable).into());
+        }
+        Ok(())
+    }
+
+    /// `segments` are the stored bytes of this range, of a data chunk with `size` bytes of plain text.
+    pub(in crate::handle) async fn decrypt_data(
+        &self,
+        project: ProjectId,
+        size: u64,
+        range: Range<u64>,
+        segments: Blob,
+    ) -> Result<Bytes, Error> {
+        let range = range.start..range.end.min(size);
+        if !project.is_private() {
+            return Ok(segments.0);
+        } else if range.is_empty() {
+            return Ok(Bytes::new());
+        }
+        let keys = self.keys_up_to(project, generation_of(&segments)).await??;
+        Ok(keys.decrypt_data(size, range, &segments)?.into())
+    }
+
+    pub(in crate::handle) async fn decrypt_index(
+        &self,
+        project: ProjectId,
+        chunk: &[u8],
+    ) -> Result<Vec<u8>, Error> {
+        Ok(self.keys_up_to(project, generation_of(chunk)).await??.decrypt(Kind::Index, chunk)?)
+    }
+
+    /// One for each key that content in this project may have been saved under, newest first. Nothing is sent.
+    pub(in crate::handle) fn past_encoders(&self, project: ProjectId) -> Vec<Encoder> {
+        match Encoder::public(project) {
+            Some(encoder) => vec![encoder],
+            None => self
+                .known_keys(project)
+                .iter()
+                .flat_map(|keys| keys.newest_first())
+                .cloned()
+                .map(Encoder::private)
+                .collect(),
+        }
+    }
+
+    /// Whether saving these bytes in this project gave this content. It blocks, and sends nothing. Content that was
+    /// joined from parts, or saved across a change of key, has other chunks: only [`Self::matches_file`] knows those.
+    pub fn is_content_of(
+        &self,
+        project: ProjectId,
+        content: Content,
+        mut source: impl Read + Seek,
+    ) -> io::Result<bool> {
+        for encoder in self.past_encoders(project) {
+            let (mut builder, mut bytes) = (Builder::new(&encoder), Vec::new());
+            source.rewind()?;
+            while source.by_ref().take(CHUNK_BYTES).read_to_end(&mut bytes)? > 0 {
+                builder.push(&encoder, &bytes, &mut Vec::new());
+                bytes.clear();
+            }
+            if builder.finish(&encoder, &mut Vec::new()).readers == content {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+}
+
+/// The bytes to ask for, to get this range of a file of one chunk.
+pub(in crate::handle) fn stored_span(project: ProjectId, range: &Range<u64>) -> Range<u64> {
+    if project.is_private() && !range.is_empty() { stored_range(range) } else { range.clone() }
+}
+
+/// The piece to fetch for this piece of a readers' tree.
+pub(in crate::handle) fn stored_piece(project: ProjectId, piece: &Piece) -> Piece {
+    let size = if project.is_private() { stored_size(piece.size) } else { piece.size };
+    let range = stored_span(project, &piece.range);
+    Piece { size, range: range.start..range.end.min(size), ..piece.clone() }
+}

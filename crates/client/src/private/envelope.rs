@@ -1,0 +1,88 @@
+//! The one label of a private version. It holds the user's metadata and the root of the readers' tree, encrypted.
+//!
+//! The stored content is its associated data. So a holder of the key vouches for the whole file, and not only for
+//! each chunk.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use keel_proof::content::Content;
+use keel_proof::limits::METADATA_BYTES;
+use keel_proof::{Hash, Invalid, Metadata, Version, encode};
+
+use super::PrivacyError;
+use super::cipher::{Keys, Kind, LEAST_PADDING_BYTES, ProjectKey, generation_of};
+use super::encoder::Roots;
+
+const LABEL: &str = "envelope";
+
+/// What is left of [`METADATA_BYTES`] for the user, whatever the padding.
+const USERS_BYTES: usize = METADATA_BYTES - 196;
+
+/// No chunk has this hash. It marks the content of a version whose envelope did not open.
+const UNREADABLE_ROOT: Hash = Hash([0; 32]);
+
+#[derive(BorshSerialize, BorshDeserialize)]
+struct Plain {
+    /// Random, so that equal metadata does not show.
+    nonce: Hash,
+    /// `None` for an unfinished upload.
+    content: Option<Content>,
+    metadata: Metadata,
+}
+
+/// The metadata that the servers are given in place of the user's.
+pub(crate) fn seal(
+    key: &ProjectKey,
+    nonce: Hash,
+    roots: Option<Roots>,
+    metadata: Metadata,
+) -> Result<Metadata, Invalid> {
+    if metadata.iter().map(|(name, value)| 8 + name.len() + value.len()).sum::<usize>() > USERS_BYTES {
+        return Err(Invalid::Malformed("metadata may have at most 3900 bytes in a private project"));
+    }
+    let mut plain = encode(&Plain { nonce, content: roots.map(|roots| roots.readers), metadata });
+    plain.resize(plain.len().next_multiple_of(LEAST_PADDING_BYTES as usize), 0);
+    let envelope = key.encrypt(Kind::Envelope(roots.map(|roots| roots.stored)), &plain);
+    Ok(Metadata::from([(LABEL.to_owned(), envelope.into())]))
+}
+
+pub(crate) fn is_sealed(metadata: &Metadata) -> bool {
+    metadata.len() == 1 && metadata.contains_key(LABEL)
+}
+
+/// The generation of the key that it takes to open this.
+pub(crate) fn generation(sealed: &Metadata) -> u32 {
+    sealed.get(LABEL).map_or(0, |envelope| generation_of(envelope))
+}
+
+/// The readers' content and the user's metadata.
+pub(crate) fn open(
+    keys: &Keys,
+    stored: Option<Content>,
+    sealed: &Metadata,
+) -> Result<(Option<Content>, Metadata), PrivacyError> {
+    let plain =
+        keys.decrypt(Kind::Envelope(stored), sealed.get(LABEL).ok_or(PrivacyError::Undecryptable)?)?;
+    let Plain { content, metadata, .. } =
+        Plain::deserialize(&mut &plain[..]).map_err(|_| PrivacyError::Undecryptable)?;
+    if content.is_some() != stored.is_some() {
+        return Err(PrivacyError::Undecryptable);
+    }
+    Ok((content, metadata))
+}
+
+/// Makes a stored version the readers' version. If that fails, the version keeps its stored size, loses its metadata,
+/// and has content that [`is_unreadable`]. A delete has no envelope.
+pub(crate) fn open_version(
+    keys: Result<&Keys, PrivacyError>,
+    version: &mut Version,
+) -> Result<(), PrivacyError> {
+    let sealed = std::mem::take(&mut version.metadata);
+    let Some(stored) = version.content else { return Ok(()) };
+    version.content = Some(Content { root: UNREADABLE_ROOT, ..stored });
+    (version.content, version.metadata) = open(keys?, Some(stored), &sealed)?;
+    Ok(())
+}
+
+pub(crate) fn is_unreadable(content: Content) -> bool {
+    content.root == UNREADABLE_ROOT
+}

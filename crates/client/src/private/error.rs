@@ -1,0 +1,62 @@
+//! How an operation on a private project can fail for want of a key, or of trust.
+
+use super::keyring::MOST_HOLDERS;
+use crate::Class;
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum PrivacyError {
+    #[error(
+        "this project is private, and you do not hold its key; ask an owner who does to run `keel share`, \
+         or use a recovery key with `keel project recover`"
+    )]
+    NoKey,
+    #[error("the key that was shared with you is not this project's; ask an owner to run `keel share` again")]
+    WrongKey,
+    #[error(
+        "this private project has no key yet; its creator must run `keel project create --private` again"
+    )]
+    NoKeyring,
+    #[error(
+        "this version does not decrypt with the project's keys, so none of their holders wrote it as it is"
+    )]
+    Undecryptable,
+    #[error(
+        "before you change this private project, run the `keel project accept` command that its owner got from \
+         `keel share`; any member's `keel project show` prints it too"
+    )]
+    NotAccepted,
+    #[error(
+        "the servers do not show this private project's keys as you saw them before, or as the fingerprint has them; \
+         tell its owners and the administrators"
+    )]
+    KeyringRolledBack,
+    #[error(
+        "you know {0:?} as a private project, and this would make the name mean another; \
+         if you are sure that the private one was removed, run `keel project forget {0}`"
+    )]
+    NameChanged(String),
+    #[error("only an owner who was given the key as an owner can share a private project")]
+    NotOwner,
+    #[error(
+        "you would know the new key, so you cannot remove yourself from a private project; ask another owner"
+    )]
+    SelfRemoval,
+    #[error(
+        "a private project must keep an owner, may have at most {MOST_HOLDERS} members, and takes only sound keys"
+    )]
+    InvalidHolders,
+    #[error("that request would send plain text to a private project, or change its members without its key")]
+    Bypassed,
+}
+
+impl PrivacyError {
+    pub(crate) fn class(&self) -> Class {
+        match self {
+            Self::NoKey | Self::WrongKey | Self::NoKeyring | Self::NotAccepted | Self::NotOwner => {
+                Class::Denied
+            }
+            Self::Undecryptable | Self::KeyringRolledBack | Self::NameChanged(_) => Class::Unverified,
+            Self::SelfRemoval | Self::InvalidHolders | Self::Bypassed => Class::Usage,
+        }
+    }
+}

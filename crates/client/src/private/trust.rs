@@ -1,0 +1,87 @@
+//! What a client remembers of private projects: which one each name means, and each keyring as far as it was verified.
+//!
+//! Several commands and gateways may share a profile, so every change is a merge, and none goes backward.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use keel_proof::{Document, ProjectId, Time};
+
+use super::PrivacyError;
+use super::keyring::Keyring;
+
+#[derive(Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Trust {
+    names: BTreeMap<String, Pin>,
+    keyrings: BTreeMap<ProjectId, Known>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+struct Pin {
+    /// `None` once the user has had the name forgotten.
+    project: Option<ProjectId>,
+    /// Counts the changes of this pin, so that a merge keeps the latest.
+    revision: u64,
+}
+
+#[derive(Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Known {
+    pub keyring: Arc<Keyring>,
+    /// When the user last vouched for this keyring with a fingerprint.
+    pub accepted: Option<Time>,
+}
+
+impl Document for Trust {
+    const KIND: &'static str = "trust";
+    const FORMAT: u32 = 1;
+}
+
+impl Trust {
+    pub fn pinned(&self, name: &str) -> Option<ProjectId> {
+        self.names.get(name)?.project
+    }
+
+    pub fn has_names(&self) -> bool {
+        !self.names.is_empty()
+    }
+
+    /// Refuses any project but the one that the name is pinned to.
+    pub fn check_name(&self, name: &str, project: ProjectId) -> Result<(), PrivacyError> {
+        if self.pinned(name).is_some_and(|pinned| pinned != project) {
+            return Err(PrivacyError::NameChanged(name.into()));
+        }
+        Ok(())
+    }
+
+    pub fn pin(&mut self, name: &str, project: Option<ProjectId>) {
+        let revision = self.names.get(name).map_or(0, |pin| pin.revision + 1);
+        self.names.insert(name.into(), Pin { project, revision });
+    }
+
+    pub fn keyring(&self, project: ProjectId) -> Option<&Known> {
+        self.keyrings.get(&project)
+    }
+
+    /// Keeps the longer keyring. Of two that have forked, it keeps ours unless the user accepted the other later.
+    pub fn learn(&mut self, project: ProjectId, other: Known) {
+        let ours = self.keyrings.entry(project).or_insert_with(|| other.clone());
+        let is_better = other.keyring.extends(&ours.keyring) || other.accepted > ours.accepted;
+        if is_better && !ours.keyring.extends(&other.keyring) {
+            ours.keyring = other.keyring;
+        }
+        ours.accepted = ours.accepted.max(other.accepted);
+    }
+
+    /// Where neither is the later, ours stays.
+    pub fn merge(&mut self, other: &Self) {
+        for (name, pin) in &other.names {
+            if self.names.get(name).is_none_or(|ours| ours.revision < pin.revision) {
+                self.names.insert(name.clone(), *pin);
+            }
+        }
+        for (project, known) in &other.keyrings {
+            self.learn(*project, known.clone());
+        }
+    }
+}
