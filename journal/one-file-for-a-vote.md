@@ -17,7 +17,7 @@ makes the file system commit its own journal, with whatever other files have put
 
 Going past the page cache would send each first read of new content to the disk, and secondaries ask for it at once.
 
-**What we chose.** Small content rides in the log, and the pack is synced every 2 MB by another thread (`store/src/scribe/`).
+**What we chose.** Small content rides in the log, and the pack is synced every 2 MB by another thread (`store/src/wal_writer/`).
 [The store's first design](the-store.md) turned this down, because it writes small content twice. That price is real, so a group
 carries at most 512 KiB. When the disk falls behind, groups grow past that, and content goes to the pack alone.
 

@@ -12,8 +12,8 @@ packs and the index, which have tests of their own on real files. The simulated 
 trait promises: one part's sync does not cover another's chunk, and any unsynced sector of the log may revert.
 A cluster may also have [finite links and processors](finite-links-and-processors.md), and three storms in ten have each.
 
-The log's writer was at first a copy, because the real one blocks on a thread. It is now split: `Scribe`
-(`store/src/scribe/mod.rs`) makes the decisions and returns steps, which the server's thread and the simulator
+The log's writer was at first a copy, because the real one blocks on a thread. It is now split: `WalWriter`
+(`store/src/wal_writer/mod.rs`) makes the decisions and returns steps, which the server's thread and the simulator
 (`sim/src/world/storage.rs`) each carry out. A writer that leaves content out of the log fails 26 storms of 64. One that does not
 wait for content too large for the log failed none of 160, so that rule has a unit test.
 

@@ -29,7 +29,7 @@ pub enum Job {
     /// Has all the lane's chunks indexed now, since only an indexed chunk can be discarded.
     Index,
     Sync(Ticket),
-    /// A sync that the scribe asks for.
+    /// A sync that the WAL writer asks for.
     Confirm(Sender<()>),
     Checkpoint(Ticket, Vec<Snapshot>),
 }
@@ -106,7 +106,7 @@ impl Lane {
             {
                 self.commit()?;
             }
-            self.packer.flush()?;
+            self.packer.write_out()?;
             if !freed.is_empty() {
                 self.shared.kept.free(&freed)?;
             }
@@ -144,7 +144,7 @@ impl Lane {
     }
 
     fn commit(&mut self) -> io::Result<()> {
-        if let Some(pack) = self.packer.flush()? {
+        if let Some(pack) = self.packer.write_out()? {
             self.shared.device.sync(&pack)?;
         }
         if std::mem::take(&mut self.unsynced_nodes) {
@@ -155,7 +155,7 @@ impl Lane {
             self.shared.index.sync()?;
         }
         self.unsynced_bytes = 0;
-        // The scribe may have stopped.
+        // The WAL writer may have stopped.
         self.confirms.drain(..).for_each(|confirm| _ = confirm.send(()));
         if let Some(ticket) = self.ticket.take() {
             (self.shared.report)(Completion::Synced(self.part, ticket));

@@ -10,10 +10,10 @@
 //! ```
 //!
 //! A write is made readable and queued on the caller's thread. The part's lane puts it on disk, and a
-//! background thread indexes it. The ring's writes reach their lane by way of the scribe, who keeps the log.
+//! background thread indexes it. The ring's writes reach their lane by way of the WAL writer, which keeps the log.
 
 pub mod log;
-pub mod scribe;
+pub mod wal_writer;
 
 mod background;
 mod checkpoint;
@@ -56,8 +56,8 @@ use lane::Lane;
 use log::{Contents, Folder, Log};
 use queue::Queue;
 use readers::Readers;
-use scribe::thread::ScribeThread;
 use shared::Shared;
+use wal_writer::thread::WalThread;
 
 /// Under a second of a busy primary's log.
 const SEGMENT_BYTES: u64 = 16 << 20;
@@ -214,7 +214,7 @@ impl Store {
         &mut self,
         checkpointer: Checkpointer,
         log: Option<Log<Folder>>,
-        unstowed: Vec<(ChunkId, Blob)>,
+        unflushed: Vec<(ChunkId, Blob)>,
     ) -> io::Result<()> {
         let (sender, chores) = mpsc::sync_channel(background::CHORES);
         let tree = self.start_lane(Part::Tree, &sender)?;
@@ -222,15 +222,15 @@ impl Store {
         if let Some(log) = log {
             let (depot, ring) =
                 (self.start_lane(Part::Depot, &sender)?, self.start_lane(Part::Ring, &sender)?);
-            for (id, bytes) in unstowed {
+            for (id, bytes) in unflushed {
                 self.shared.kept.queue(id, bytes.clone());
                 ring.push(Job::Write(Write::Chunk(id, bytes)), 0, true);
             }
-            let (scribe, queue) =
-                (ScribeThread::new(Arc::clone(&self.shared), log, Arc::clone(&ring)), Arc::new(Queue::new()));
+            let (wal_writer, queue) =
+                (WalThread::new(Arc::clone(&self.shared), log, Arc::clone(&ring)), Arc::new(Queue::new()));
             self.queues.extend([(Part::Depot, depot), (Part::Ring, Arc::clone(&queue))]);
             self.spawn("store-log".into(), move |_| {
-                let result = scribe.run(&queue);
+                let result = wal_writer.run(&queue);
                 [queue, ring].iter().for_each(|queue| queue.close());
                 result
             })?;

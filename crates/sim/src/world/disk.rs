@@ -100,7 +100,7 @@ impl SimulatedDisk {
         self.log.contain(bytes)
     }
 
-    /// Also gives the chunks that the log carried, which must be stowed again, and its records.
+    /// Also gives the chunks that the log carried, which must be flushed again, and its records.
     pub fn open_log(&self) -> (Log<MemoryFiles>, Vec<Write>, Vec<Blob>) {
         let (log, contents) = Log::open(self.log.clone(), SEGMENT_BYTES).expect("memory does not fail");
         self.contents.lock().chunks.retain(|_, chunk| !std::mem::take(&mut chunk.in_log) || chunk.synced);
@@ -127,8 +127,8 @@ impl SimulatedDisk {
         self.contents.lock().pins = Pins::default();
         let height = |it: &Snapshot| (it.ring(), (it.certificate.head.epoch, it.certificate.head.height));
         self.contents.lock().heights = snapshots.iter().map(height).collect();
-        let (log, unstowed, records) = self.open_log();
-        (log, unstowed, Recovered { snapshots, records })
+        let (log, unflushed, records) = self.open_log();
+        (log, unflushed, Recovered { snapshots, records })
     }
 
     /// Makes a write readable.

@@ -73,7 +73,7 @@ impl Process {
         out: &mut Vec<Effect>,
     ) -> Self {
         disk.empty_memory(shape.cold_disks.is_some());
-        let (log, unstowed, recovered) = disk.recover(&context.directory, &context.verifier);
+        let (log, unflushed, recovered) = disk.recover(&context.directory, &context.verifier);
         let mut machines: Vec<(Part, Box<dyn Machine>)> =
             vec![(Part::Tree, Box::new(Holder::new(context.clone(), &recovered, now)))];
         if context.directory.servers[&context.me].role == Role::Primary {
@@ -90,7 +90,7 @@ impl Process {
             timed: PartThread::default(),
         };
         Self {
-            storage: Storage::new(disk, log, unstowed, context.sync_time, dice.fork()),
+            storage: Storage::new(disk, log, unflushed, context.sync_time, dice.fork()),
             prefetch_time: shape.cold_disks.unwrap_or_default(),
             threads: machines.into_iter().map(thread).collect(),
             processors: shape.processors,

@@ -9,14 +9,14 @@ use keel_machine::{Disk, Input, Instant, Lookup, Part, Snapshot, Ticket, Write};
 use keel_proof::content::ChunkId;
 use keel_store::Job;
 use keel_store::log::{Log, MemoryFiles};
-use keel_store::scribe::{Scribe, Step};
+use keel_store::wal_writer::{Step, WalWriter};
 
 use super::disk::SimulatedDisk;
 use super::process::{Effect, Task};
 use crate::Dice;
 
-/// Small, so that in every run content is stowed between checkpoints too.
-const STOW_BYTES: usize = 64 * 1024;
+/// Small, so that in every run content is flushed between checkpoints too.
+const FLUSH_BYTES: usize = 64 * 1024;
 
 /// What the disk has been doing, and now finishes.
 pub enum Finish {
@@ -34,9 +34,9 @@ pub struct Storage {
     pub syncs: u64,
     sync_time: Duration,
     pub disk: SimulatedDisk,
-    scribe: Scribe<MemoryFiles>,
-    scribe_waits_for: Option<Wait>,
-    /// The ring's jobs that the scribe has not taken yet.
+    wal_writer: WalWriter<MemoryFiles>,
+    wal_writer_waits_for: Option<Wait>,
+    /// The ring's jobs that the WAL writer has not taken yet.
     queued: Vec<Job>,
     /// The chunks of the log's next group.
     carried: Vec<ChunkId>,
@@ -62,29 +62,29 @@ struct Lane {
 struct Commit {
     writes: Vec<Write>,
     ticket: Option<Ticket>,
-    /// How many of the scribe's requests to stow it answers.
-    stows: usize,
+    /// How many of the WAL writer's requests to flush it answers.
+    flushes: usize,
     checkpoints: Vec<(Ticket, Vec<Snapshot>)>,
 }
 
 impl Storage {
-    /// `unstowed` are the chunks that the log's recovery found.
+    /// `unflushed` are the chunks that the log's recovery found.
     pub fn new(
         disk: SimulatedDisk,
         log: Log<MemoryFiles>,
-        unstowed: Vec<Write>,
+        unflushed: Vec<Write>,
         sync_time: Duration,
         dice: Dice,
     ) -> Self {
-        let ring_lane = Lane { queued: Commit { writes: unstowed, ..Commit::default() }, in_flight: None };
+        let ring_lane = Lane { queued: Commit { writes: unflushed, ..Commit::default() }, in_flight: None };
         Self {
             lag: Duration::ZERO,
             exact_syncs: false,
             syncs: 0,
             sync_time,
             disk,
-            scribe: Scribe::new(log, STOW_BYTES),
-            scribe_waits_for: None,
+            wal_writer: WalWriter::new(log, FLUSH_BYTES),
+            wal_writer_waits_for: None,
             queued: Vec::new(),
             carried: Vec::new(),
             lanes: [(Part::Ring, ring_lane)].into(),
@@ -104,7 +104,7 @@ impl Storage {
     /// Begins the work that a part waits for, unless the thread for it is busy.
     pub fn wake(&mut self, part: Part, out: &mut Vec<Effect>) {
         if part == Part::Ring {
-            self.run_scribe(out);
+            self.run_wal_writer(out);
         }
         self.begin_lane_commit(part, out);
     }
@@ -112,7 +112,7 @@ impl Storage {
     pub fn finish(&mut self, now: Instant, finish: Finish, out: &mut Vec<Effect>) {
         match finish {
             Finish::LogSync => {
-                (self.scribe_waits_for, self.syncs) = (None, self.syncs + 1);
+                (self.wal_writer_waits_for, self.syncs) = (None, self.syncs + 1);
                 self.carried.drain(..).for_each(|id| self.disk.hold_in_log(id));
                 self.wake(Part::Ring, out);
             }
@@ -131,22 +131,22 @@ impl Storage {
         }
     }
 
-    fn run_scribe(&mut self, out: &mut Vec<Effect>) {
-        self.scribe_waits_for.take_if(|wait| *wait == Wait::Lane && !self.scribe.is_stowing());
-        while self.scribe_waits_for.is_none() {
-            match self.scribe.step().expect("memory does not fail") {
+    fn run_wal_writer(&mut self, out: &mut Vec<Effect>) {
+        self.wal_writer_waits_for.take_if(|wait| *wait == Wait::Lane && !self.wal_writer.is_flushing());
+        while self.wal_writer_waits_for.is_none() {
+            match self.wal_writer.step().expect("memory does not fail") {
                 Some(Step::Pass(job)) => self.pass_to_lane(Part::Ring, job),
-                Some(Step::Stow) => self.lanes.entry(Part::Ring).or_default().queued.stows += 1,
+                Some(Step::Flush) => self.lanes.entry(Part::Ring).or_default().queued.flushes += 1,
                 Some(Step::HearLane { all }) => {
-                    self.scribe_waits_for = (all && self.scribe.is_stowing()).then_some(Wait::Lane);
+                    self.wal_writer_waits_for = (all && self.wal_writer.is_flushing()).then_some(Wait::Lane);
                 }
                 Some(Step::AboutToSync) => {
-                    self.scribe_waits_for = Some(Wait::Sync);
+                    self.wal_writer_waits_for = Some(Wait::Sync);
                     out.push(Effect::Later(self.time_to_sync(), Task::Storage(Finish::LogSync)));
                 }
                 Some(Step::Synced(ticket)) => out.push(report(Part::Ring, Input::Synced(ticket))),
                 None if self.queued.iter().all(|job| matches!(job, Job::Write(_))) => break,
-                None => self.scribe.take(mem::take(&mut self.queued)),
+                None => self.wal_writer.take(mem::take(&mut self.queued)),
             }
         }
     }
@@ -166,7 +166,7 @@ impl Storage {
 
     fn begin_lane_commit(&mut self, part: Part, out: &mut Vec<Effect>) {
         let Lane { queued, in_flight } = self.lanes.entry(part).or_default();
-        let is_awaited = queued.ticket.is_some() || queued.stows > 0 || !queued.checkpoints.is_empty();
+        let is_awaited = queued.ticket.is_some() || queued.flushes > 0 || !queued.checkpoints.is_empty();
         if is_awaited && in_flight.is_none() {
             *in_flight = Some(mem::take(queued));
             out.push(Effect::Later(self.time_to_sync(), Task::Storage(Finish::LaneCommit(part))));
@@ -175,9 +175,9 @@ impl Storage {
 
     fn finish_lane_commit(&mut self, now: Instant, part: Part, out: &mut Vec<Effect>) {
         let commit = self.lanes.entry(part).or_default().in_flight.take();
-        let Commit { writes, ticket, stows, checkpoints } = commit.expect("a commit was begun");
+        let Commit { writes, ticket, flushes, checkpoints } = commit.expect("a commit was begun");
         writes.iter().for_each(|write| self.disk.harden(write));
-        (0..stows).for_each(|_| self.scribe.stowed());
+        (0..flushes).for_each(|_| self.wal_writer.flushed());
         out.extend(ticket.map(|ticket| report(part, Input::Synced(ticket))));
         for (ticket, snapshots) in checkpoints {
             self.checkpointer_free = self.checkpointer_free.max(now) + self.dice.millis(1..400);

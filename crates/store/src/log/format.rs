@@ -33,7 +33,7 @@ pub struct Header {
 pub struct Group {
     /// The number of the first record that is still needed.
     pub floor: u64,
-    /// The first record of the oldest group whose chunks are not yet stowed.
+    /// The first record of the oldest group whose chunks are not yet flushed.
     pub laden_from: Option<u64>,
     pub chunks: Vec<(ChunkId, Blob)>,
     pub records: Vec<Blob>,

@@ -5,7 +5,7 @@
 //!
 //! - One group is in flight at a time, so only the last can be torn.
 //! - A segment's header says how far it was synced. What is unreadable before that is damage, not a tear.
-//! - A group carries the chunks written with it. Recovery returns them until they are stowed elsewhere.
+//! - A group carries the chunks written with it. Recovery returns them until they are flushed elsewhere.
 //! - A segment gets its name only once its header and first group are synced.
 //! - Forgotten records linger, in a segment that is still in use or is kept for reuse, unless they are shredded.
 //!
@@ -46,7 +46,7 @@ pub struct Log<F> {
     spares: Vec<u64>,
     /// As many as were last forgotten at once, and one more.
     spares_wanted: usize,
-    /// Where each group begins whose chunks are not yet stowed.
+    /// Where each group begins whose chunks are not yet flushed.
     laden: VecDeque<u64>,
     /// The checksum of the last group written, and the number of the next record.
     chain: Hash,
@@ -65,7 +65,7 @@ pub struct Log<F> {
 #[derive(Default)]
 pub struct Contents {
     pub records: Vec<Blob>,
-    /// They must be stowed again.
+    /// They must be flushed again.
     pub chunks: Vec<(ChunkId, Blob)>,
 }
 
@@ -125,7 +125,7 @@ impl<F: Files> Log<F> {
         self.next.chunks.push((id, bytes));
     }
 
-    /// Whether the next group cannot carry its chunks. The caller must then stow them, and unload it.
+    /// Whether the next group cannot carry its chunks. The caller must then flush them, and unload it.
     pub fn is_overloaded(&self) -> bool {
         let Group { chunks, records, .. } = &self.next;
         // A group is known by its first record.
@@ -142,7 +142,7 @@ impl<F: Files> Log<F> {
     }
 
     /// The chunks of these groups are durable elsewhere.
-    pub fn stowed(&mut self, Progress(before): Progress) {
+    pub fn flushed(&mut self, Progress(before): Progress) {
         self.laden.retain(|first| *first >= before);
     }
 
@@ -164,7 +164,7 @@ impl<F: Files> Log<F> {
     /// Writes what was appended as one group, if there is any record.
     pub fn write(&mut self) -> io::Result<()> {
         assert!(self.in_flight.is_none(), "one group is in flight at a time");
-        assert!(!self.is_overloaded(), "the caller stows what a group cannot carry");
+        assert!(!self.is_overloaded(), "the caller flushes what a group cannot carry");
         if self.next.records.is_empty() {
             return Ok(());
         }

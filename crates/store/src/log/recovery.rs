@@ -53,12 +53,12 @@ pub fn scan(files: &impl Files) -> io::Result<Result<Found, Damage>> {
     let (floor, laden_from, needed_from, chain) =
         (group.floor, group.laden_from, group.needed_from(), *chain);
 
-    let mut needed = VecDeque::from([last.without_stowed(laden_from)]);
+    let mut needed = VecDeque::from([last.without_flushed(laden_from)]);
     while needed[0].header.first_record > needed_from {
         let number = needed[0].header.number - 1;
         match Segment::read(files, number)? {
             Ok(earlier) if earlier.leads_to(&needed[0].header) => {
-                needed.push_front(earlier.without_stowed(laden_from))
+                needed.push_front(earlier.without_flushed(laden_from))
             }
             Ok(_) => return Ok(Err(Damage::Group(number))),
             Err(damage) => return Ok(Err(damage)),
@@ -96,7 +96,7 @@ impl Segment {
     }
 
     /// Most of a log's bytes are chunks that nobody needs any more, so they are dropped segment by segment.
-    fn without_stowed(mut self, laden_from: Option<u64>) -> Self {
+    fn without_flushed(mut self, laden_from: Option<u64>) -> Self {
         let mut first = self.header.first_record;
         for (group, ..) in &mut self.groups {
             group.chunks.retain(|_| laden_from.is_some_and(|laden| first >= laden));

@@ -45,8 +45,8 @@ enum Step {
     /// A chunk that is more than a group can carry.
     Overload,
     /// The pack is asked to sync, and the oldest such sync ends.
-    Stow,
-    Stowed,
+    Flush,
+    Flushed,
     Commit,
     /// Stops a commit after so many changes, and the recovery too, then loses power or only the process.
     Crash {
@@ -60,11 +60,11 @@ fn step() -> impl Strategy<Value = Step> {
     let lost = prop::option::of(prop::collection::vec(any::<bool>(), 1..12));
     let crash =
         (0..9u32, 0..6u32, lost).prop_map(|(commit, recovery, lost)| Step::Crash { commit, recovery, lost });
-    let cargo = prop_oneof![12 => Just(Step::Carry), 1 => Just(Step::Overload), 3 => Just(Step::Stow), 3 => Just(Step::Stowed)];
+    let cargo = prop_oneof![12 => Just(Step::Carry), 1 => Just(Step::Overload), 3 => Just(Step::Flush), 3 => Just(Step::Flushed)];
     prop_oneof![8 => Just(Step::Append), 1 => Just(Step::Mark), 1 => Just(Step::Forget), 1 => Just(Step::Shred), 4 => Just(Step::Commit), 2 => crash, 8 => cargo]
 }
 
-/// The scribe's dealings with a pack that loses all that was not synced.
+/// The WAL writer's dealings with a pack that loses all that was not synced.
 #[derive(Default)]
 struct Pack {
     /// Since the start. The first `synced` of them are durable.
@@ -83,21 +83,21 @@ impl Pack {
         log.carry(id, bytes);
     }
 
-    fn stow(&mut self, log: &Log<MemoryFiles>) {
+    fn flush(&mut self, log: &Log<MemoryFiles>) {
         self.syncing.push_back((log.progress(), self.written.len()));
     }
 
-    fn stowed(&mut self, log: &mut Log<MemoryFiles>) {
+    fn flushed(&mut self, log: &mut Log<MemoryFiles>) {
         let Some((progress, synced)) = self.syncing.pop_front() else { return };
         self.written[self.synced..synced].iter().for_each(|id| _ = self.owed.remove(id));
         self.synced = synced;
-        log.stowed(progress);
+        log.flushed(progress);
     }
 
     fn commit(&mut self, log: &mut Log<MemoryFiles>) -> io::Result<()> {
         if log.is_overloaded() {
-            self.stow(log);
-            (0..self.syncing.len()).for_each(|_| self.stowed(log));
+            self.flush(log);
+            (0..self.syncing.len()).for_each(|_| self.flushed(log));
             log.unload();
         }
         commit(log)
@@ -135,8 +135,8 @@ proptest! {
                 }
                 Step::Carry => pack.carry(&mut log, chunk(number)),
                 Step::Overload => pack.carry(&mut log, (chunk(number).0, vec![0; CARGO_BYTES + 1].into())),
-                Step::Stow => pack.stow(&log),
-                Step::Stowed => pack.stowed(&mut log),
+                Step::Flush => pack.flush(&log),
+                Step::Flushed => pack.flushed(&mut log),
                 Step::Commit => {
                     pack.commit(&mut log).unwrap();
                     pack.owe_what_was_written();
@@ -210,7 +210,7 @@ fn a_log_works_again_after_amnesia() {
 }
 
 #[test]
-fn a_chunk_comes_back_until_it_is_stowed_even_if_its_records_are_forgotten() {
+fn a_chunk_comes_back_until_it_is_flushed_even_if_its_records_are_forgotten() {
     let carried = |files: &MemoryFiles| Log::open(files.copy(), SEGMENT_BYTES).unwrap().1.chunks;
     let (files, mut log) = filled(1);
     let mut progress = Vec::new();
@@ -226,7 +226,7 @@ fn a_chunk_comes_back_until_it_is_stowed_even_if_its_records_are_forgotten() {
     files.lose_power(|| true);
     assert_eq!(carried(&files), Vec::from_iter((0..20).map(chunk)));
 
-    log.stowed(progress[16]);
+    log.flushed(progress[16]);
     log.append(record(1));
     commit(&mut log).unwrap();
     // A restart leaves them carried.

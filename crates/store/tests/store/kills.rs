@@ -1,4 +1,4 @@
-//! A real process is killed while it votes and stows, again and again.
+//! A real process is killed while it votes and flushes, again and again.
 
 use std::io::{BufRead, BufReader};
 use std::process::{Command, Stdio};
@@ -18,7 +18,7 @@ const TEST: &str = "kills::a_killed_process_has_every_chunk_that_it_synced";
 
 const IN_FLIGHT: u64 = 4;
 
-/// A stow is due every hundred votes or so, and now and then one has too much for the log to carry.
+/// A flush is due every hundred votes or so, and now and then one has too much for the log to carry.
 fn content(vote: u64) -> impl Iterator<Item = (ChunkId, Blob)> {
     let chunks = if vote % 150 == 149 { 40 } else { vote % 4 };
     (0..chunks).map(move |nth| chunk(vote * 64 + nth, 15_000))

@@ -79,7 +79,7 @@ pub struct Packer {
     packs: BTreeSet<u64>,
     unindexed: Vec<(ChunkId, Place)>,
     /// How many of `unindexed` can be read from the pack, and how many are durable.
-    flushed: usize,
+    written_out: usize,
     synced: usize,
 }
 
@@ -304,7 +304,7 @@ impl Kept {
 
 impl Packer {
     pub fn new(kept: Arc<Kept>) -> Self {
-        Self { kept, writer: None, packs: BTreeSet::new(), unindexed: Vec::new(), flushed: 0, synced: 0 }
+        Self { kept, writer: None, packs: BTreeSet::new(), unindexed: Vec::new(), written_out: 0, synced: 0 }
     }
 
     pub fn append(&mut self, id: ChunkId, bytes: &[u8]) -> io::Result<()> {
@@ -322,7 +322,9 @@ impl Packer {
     /// Makes our next sync cover a chunk that another part wrote, and may not have synced.
     pub fn adopt(&mut self, id: ChunkId) -> io::Result<()> {
         let is_covered = match self.kept.unindexed.lock().get(&id) {
-            Some(Unindexed::Queued(_)) => self.unindexed[self.flushed..].iter().any(|(ours, _)| *ours == id),
+            Some(Unindexed::Queued(_)) => {
+                self.unindexed[self.written_out..].iter().any(|(ours, _)| *ours == id)
+            }
             Some(Unindexed::Placed(place)) => self.packs.contains(&place.pack),
             None => true,
         };
@@ -333,19 +335,19 @@ impl Packer {
     }
 
     /// Hands what was appended to the kernel, and frees the queued copies. Returns the pack if it needs a sync.
-    pub fn flush(&mut self) -> io::Result<Option<Arc<File>>> {
+    pub fn write_out(&mut self) -> io::Result<Option<Arc<File>>> {
         let Some(writer) = &mut self.writer else { return Ok(None) };
         let file = writer.flush()?;
-        let placed = self.unindexed[self.flushed..].iter().map(|(id, at)| (*id, Unindexed::Placed(*at)));
+        let placed = self.unindexed[self.written_out..].iter().map(|(id, at)| (*id, Unindexed::Placed(*at)));
         self.kept.unindexed.lock().extend(placed);
-        self.flushed = self.unindexed.len();
-        Ok((self.synced < self.flushed).then_some(file))
+        self.written_out = self.unindexed.len();
+        Ok((self.synced < self.written_out).then_some(file))
     }
 
     /// Takes note that the pack was synced. Returns what should now be indexed: nothing until a batch has
     /// gathered, unless `must_index`.
     pub fn synced(&mut self, must_index: bool) -> Option<Packed> {
-        self.synced = self.flushed;
+        self.synced = self.written_out;
         let (writer, (_, first)) = self.writer.as_ref().zip(self.unindexed.first())?;
         let (pack, end) = (writer.number, writer.length);
         let is_due =
@@ -355,7 +357,7 @@ impl Packer {
         }
         let is_last = end >= PACK_BYTES;
         self.writer.take_if(|_| is_last);
-        (self.flushed, self.synced) = (0, 0);
+        (self.written_out, self.synced) = (0, 0);
         Some(Packed { pack, end, is_last, chunks: mem::take(&mut self.unindexed) })
     }
 

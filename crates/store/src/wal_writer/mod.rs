@@ -1,10 +1,10 @@
 //! The writer of the vote log. The ring's writes come here first, and nothing else keeps votes waiting.
 //!
 //! It syncs one file, the log, whose blocks are mostly written already, so the file system has nothing of
-//! its own to commit. Content rides in the log until the ring's lane has *stowed* it: synced it in a pack.
+//! its own to commit. Content rides in the log until the ring's lane has *flushed* it: synced it in a pack.
 //! Whatever queues up during one commit goes into the next: that is the group commit.
 //!
-//! [`Scribe`] makes every decision and never waits for another thread, so the simulator runs it too. The server
+//! [`WalWriter`] makes every decision and never waits for another thread, so the simulator runs it too. The server
 //! carries out its steps in `thread`.
 
 #[cfg(test)]
@@ -19,27 +19,27 @@ use keel_machine::{Ticket, Write};
 use crate::lane::{Job, UNSYNCED_BYTES, weight};
 use crate::log::{Files, Log, Progress};
 
-pub struct Scribe<F> {
+pub struct WalWriter<F> {
     log: Log<F>,
-    /// The lane is asked to stow after this much content.
-    stow_bytes: usize,
+    /// The lane is asked to flush after this much content.
+    flush_bytes: usize,
     jobs: VecDeque<Job>,
     /// What comes before the next job.
     plan: VecDeque<Stage>,
-    /// How far the log was at each [`Step::Stow`] that is not yet confirmed.
-    stowing: VecDeque<Progress>,
-    unstowed_bytes: usize,
+    /// How far the log was at each [`Step::Flush`] that is not yet confirmed.
+    flushing: VecDeque<Progress>,
+    unflushed_bytes: usize,
     unsynced_bytes: usize,
     ticket: Option<Ticket>,
 }
 
-/// What the scribe's caller must do before it asks for the next step.
+/// What the WAL writer's caller must do before it asks for the next step.
 pub enum Step {
     /// Queue this job for the ring's lane.
     Pass(Job),
     /// Have the lane sync all that it was passed.
-    Stow,
-    /// Call [`Scribe::stowed`] for each [`Step::Stow`] that the lane has finished. With `all`, wait for every one.
+    Flush,
+    /// Call [`WalWriter::flushed`] for each [`Step::Flush`] that the lane has finished. With `all`, wait for every one.
     HearLane { all: bool },
     /// A group is written, and the next step syncs it. A crash may come between.
     AboutToSync,
@@ -55,14 +55,14 @@ enum Stage {
     },
     Sync,
     Tidy,
-    Stow,
+    Flush,
     Ask(Step),
 }
 
-impl<F: Files> Scribe<F> {
-    pub fn new(log: Log<F>, stow_bytes: usize) -> Self {
-        let (jobs, plan, stowing) = Default::default();
-        Self { log, stow_bytes, jobs, plan, stowing, unstowed_bytes: 0, unsynced_bytes: 0, ticket: None }
+impl<F: Files> WalWriter<F> {
+    pub fn new(log: Log<F>, flush_bytes: usize) -> Self {
+        let (jobs, plan, flushing) = Default::default();
+        Self { log, flush_bytes, jobs, plan, flushing, unflushed_bytes: 0, unsynced_bytes: 0, ticket: None }
     }
 
     /// Takes all the jobs that have queued up. Their syncs share one commit.
@@ -71,17 +71,17 @@ impl<F: Files> Scribe<F> {
     }
 
     /// Commits what has been written, though nobody has asked for a sync.
-    pub fn flush(&mut self) {
+    pub fn commit(&mut self) {
         self.plan.push_back(Stage::Begin);
     }
 
-    /// The lane has finished the oldest [`Step::Stow`] that was open.
-    pub fn stowed(&mut self) {
-        self.log.stowed(self.stowing.pop_front().expect("the lane was asked to stow"));
+    /// The lane has finished the oldest [`Step::Flush`] that was open.
+    pub fn flushed(&mut self) {
+        self.log.flushed(self.flushing.pop_front().expect("the lane was asked to flush"));
     }
 
-    pub fn is_stowing(&self) -> bool {
-        !self.stowing.is_empty()
+    pub fn is_flushing(&self) -> bool {
+        !self.flushing.is_empty()
     }
 
     /// `None` once all jobs are done.
@@ -94,7 +94,7 @@ impl<F: Files> Scribe<F> {
             } else if let Some(job) = self.jobs.pop_front() {
                 self.plan_job(job);
             } else if self.ticket.is_some() {
-                self.flush();
+                self.commit();
             } else {
                 return Ok(None);
             }
@@ -105,7 +105,9 @@ impl<F: Files> Scribe<F> {
         match job {
             Job::Write(write) => self.write(write),
             Job::Sync(ticket) => self.ticket = Some(ticket),
-            Job::Checkpoint(..) => self.plan.extend([Stage::Begin, Stage::Stow, Stage::Ask(Step::Pass(job))]),
+            Job::Checkpoint(..) => {
+                self.plan.extend([Stage::Begin, Stage::Flush, Stage::Ask(Step::Pass(job))])
+            }
             Job::Free(_) | Job::Index | Job::Confirm(_) => self.plan.push_back(Stage::Ask(Step::Pass(job))),
         }
     }
@@ -121,13 +123,13 @@ impl<F: Files> Scribe<F> {
             other => {
                 if let Write::Chunk(id, content) = &other {
                     self.log.carry(*id, content.clone());
-                    self.unstowed_bytes += bytes;
+                    self.unflushed_bytes += bytes;
                 }
                 self.plan.push_back(Stage::Ask(Step::Pass(Job::Write(other))));
             }
         }
         if self.unsynced_bytes >= UNSYNCED_BYTES {
-            self.flush();
+            self.commit();
         }
     }
 
@@ -144,27 +146,27 @@ impl<F: Files> Scribe<F> {
             Stage::Sync => {
                 self.log.sync()?;
                 self.unsynced_bytes = 0;
-                if self.unstowed_bytes >= self.stow_bytes {
-                    self.plan.push_front(Stage::Stow);
+                if self.unflushed_bytes >= self.flush_bytes {
+                    self.plan.push_front(Stage::Flush);
                 }
                 return Ok(self.ticket.take().map(Step::Synced));
             }
             Stage::Tidy => self.log.tidy()?,
-            Stage::Stow => {
-                self.stowing.push_back(self.log.progress());
-                self.unstowed_bytes = 0;
-                return Ok(Some(Step::Stow));
+            Stage::Flush => {
+                self.flushing.push_back(self.log.progress());
+                self.unflushed_bytes = 0;
+                return Ok(Some(Step::Flush));
             }
             Stage::Ask(step) => return Ok(Some(step)),
         }
         Ok(None)
     }
 
-    /// Chunks that the group cannot carry are stowed before it is written.
+    /// Chunks that the group cannot carry are flushed before it is written.
     fn plan_commit(&mut self) {
         let overloaded = self.log.is_overloaded();
         let (hear, write) = (Step::HearLane { all: overloaded }, Stage::Write { without_chunks: overloaded });
-        let stages = overloaded.then_some(Stage::Stow).into_iter();
+        let stages = overloaded.then_some(Stage::Flush).into_iter();
         let stages = stages.chain([Stage::Ask(hear), write, Stage::Sync, Stage::Tidy]);
         stages.rev().for_each(|stage| self.plan.push_front(stage));
     }

@@ -1,4 +1,4 @@
-//! The thread that carries out the [`Scribe`]'s steps in a real store.
+//! The thread that carries out the [`WalWriter`]'s steps in a real store.
 
 use std::collections::VecDeque;
 use std::io;
@@ -7,47 +7,47 @@ use std::sync::mpsc::{Receiver, TryRecvError, channel};
 
 use keel_machine::Part;
 
-use super::{Scribe, Step};
+use super::{Step, WalWriter};
 use crate::lane::{Job, weight};
 use crate::log::{Folder, Log};
 use crate::queue::Queue;
 use crate::{Completion, Shared};
 
 /// The lane is asked to sync its pack after this much content. More would make that sync long.
-const STOW_BYTES: usize = 2 << 20;
+const FLUSH_BYTES: usize = 2 << 20;
 
-pub struct ScribeThread {
+pub struct WalThread {
     shared: Arc<Shared>,
-    scribe: Scribe<Folder>,
+    wal_writer: WalWriter<Folder>,
     lane: Arc<Queue<Job>>,
     /// One for each of the lane's syncs that is under way.
     confirmations: VecDeque<Receiver<()>>,
 }
 
-impl ScribeThread {
+impl WalThread {
     pub fn new(shared: Arc<Shared>, log: Log<Folder>, lane: Arc<Queue<Job>>) -> Self {
-        Self { shared, scribe: Scribe::new(log, STOW_BYTES), lane, confirmations: VecDeque::new() }
+        Self { shared, wal_writer: WalWriter::new(log, FLUSH_BYTES), lane, confirmations: VecDeque::new() }
     }
 
     /// Runs until the queue is closed, or until the first error.
     pub fn run(mut self, queue: &Queue<Job>) -> io::Result<()> {
         while let Some(jobs) = queue.take() {
-            self.scribe.take(jobs);
+            self.wal_writer.take(jobs);
             self.carry_out_steps()?;
         }
-        self.scribe.flush();
+        self.wal_writer.commit();
         self.carry_out_steps()
     }
 
     fn carry_out_steps(&mut self) -> io::Result<()> {
-        while let Some(step) = self.scribe.step()? {
+        while let Some(step) = self.wal_writer.step()? {
             match step {
                 Step::Pass(Job::Write(write)) => {
                     let bytes = weight(&write);
                     self.lane.push(Job::Write(write), bytes, false);
                 }
                 Step::Pass(job) => self.lane.push(job, 0, true),
-                Step::Stow => {
+                Step::Flush => {
                     let (confirm, confirmation) = channel();
                     self.lane.push(Job::Confirm(confirm), 0, true);
                     self.confirmations.push_back(confirmation);
@@ -64,7 +64,7 @@ impl ScribeThread {
         while let Some(confirmation) = self.confirmations.front() {
             match if wait { confirmation.recv().map_err(TryRecvError::from) } else { confirmation.try_recv() }
             {
-                Ok(()) => self.scribe.stowed(),
+                Ok(()) => self.wal_writer.flushed(),
                 Err(TryRecvError::Empty) => break,
                 Err(TryRecvError::Disconnected) => {
                     return Err(io::Error::other("a pack could not be written"));
