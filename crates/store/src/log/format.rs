@@ -10,7 +10,8 @@ use keel_proof::content::ChunkId;
 use keel_proof::{Blob, Hash, encode};
 
 pub const SECTOR: usize = 512;
-pub const FIRST_GROUP: u64 = 4096;
+pub const PAGE: u64 = 4096;
+pub const FIRST_GROUP: u64 = PAGE;
 
 const FORMAT: u32 = 2;
 const CHECKSUM: usize = size_of::<Hash>();
@@ -73,7 +74,7 @@ impl Group {
     /// The group's bytes and its checksum.
     pub fn encode(&self, previous: Hash) -> (Vec<u8>, Hash) {
         let size = borsh::object_length(self).expect("a group has a size");
-        let mut bytes = Vec::with_capacity(PREFIX + size);
+        let mut bytes = Vec::with_capacity(PREFIX + size + PAGE as usize);
         bytes.resize(PREFIX, 0);
         self.serialize(&mut bytes).expect("writing to memory cannot fail");
         let length = u32::try_from(bytes.len() - PREFIX).expect("a group is far smaller than 4 GiB");

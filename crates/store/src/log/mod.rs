@@ -28,7 +28,7 @@ pub use files::Files;
 pub(crate) use files::Folder;
 pub use memory::MemoryFiles;
 
-use format::{FIRST_GROUP, Group, Header};
+use format::{FIRST_GROUP, Group, Header, PAGE};
 
 /// The name of a new file until it is a segment. Segments count from 1.
 const SCRATCH: u64 = 0;
@@ -213,11 +213,13 @@ impl<F: Files> Log<F> {
         self.next.laden_from = self.laden.front().copied();
         let floor = self.next.floor;
         let group = mem::replace(&mut self.next, Group { floor, ..Group::default() });
-        let (bytes, chain) = group.encode(self.chain);
+        let (mut bytes, chain) = group.encode(self.chain);
         self.chain = chain;
         self.written += group.records.len() as u64;
-        self.in_flight =
-            Some(Flight { file, end: offset + bytes.len() as u64, needed_from: group.needed_from() });
+        let end = offset + bytes.len() as u64;
+        self.in_flight = Some(Flight { file, end, needed_from: group.needed_from() });
+        // To change part of a page that is not cached, the kernel would first read the page from the device.
+        bytes.resize((end.next_multiple_of(PAGE) - offset) as usize, 0);
         self.files.write(file, offset, &bytes)
     }
 
