@@ -1,5 +1,8 @@
 //! Comparing a ring's chunks with its versions: fetch what is missing, then collect what nothing needs.
 //!
+//! A ring that drops many versions gets further passes, which only collect. They look up no file of one chunk, which
+//! is most of what a census costs.
+//!
 //! ⚠ A chunk is discarded only if nothing can need it. Our own clock plays no part in any of these:
 //!
 //! - A version that lasts through the census is met by it, since a version only moves forward in its order.
@@ -33,8 +36,8 @@ const STEPS: usize = 256;
 const PASSES: usize = 4;
 
 /// A pass earns this many more steps for each update that its ring certifies meanwhile. It takes three steps for each
-/// version, so however busy the ring, the pass ends before a fifth of the versions have been replaced.
-const STEPS_PER_UPDATE: usize = 16;
+/// version, so however busy the ring, the pass ends before a tenth of the versions have been replaced.
+const STEPS_PER_UPDATE: usize = 32;
 const MOST_EARNED: usize = 256 * STEPS;
 
 /// A pass that falls behind by more moved contents than this is given up, and tried again.
@@ -43,13 +46,15 @@ const MOST_MOVED: usize = 256 * 1024;
 const SOON: Duration = Duration::from_secs(1);
 const AFTER_FAILURE: Duration = Duration::from_secs(30);
 
-/// A census is brought forward once the ring has dropped this fraction of what the last one counted.
+/// A pass that only collects begins once the ring has dropped this fraction of what the last one counted.
 const RELEASED_ONE_IN: u64 = 8;
 
 pub struct Census {
     /// For each ring: the bytes that it had released when its last census began, and those that it counted.
     last: BTreeMap<RingId, (u64, u64)>,
     due: BTreeMap<RingId, Instant>,
+    /// The rings that are due for a pass that only collects, and since when.
+    wasteful: BTreeMap<RingId, Instant>,
     /// No two are of rings that split from the same founded ring, and so share chunks.
     passes: VecDeque<Pass>,
     /// What passes found. It is told once what they fetched is synced.
@@ -60,8 +65,16 @@ pub struct Census {
     periods: Periods,
 }
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Purpose {
+    CheckAndCollect,
+    /// It cannot tell whether the ring lacks a chunk.
+    Collect,
+}
+
 struct Pass {
     ring: RingId,
+    purpose: Purpose,
     /// Of the certified head at which it began, or the earliest of the neighbours'.
     time: Time,
     /// The keys whose versions are still to be met: the ring's own, and then its neighbours'.
@@ -93,8 +106,8 @@ struct Needed {
 
 impl Census {
     pub fn new(salt: Hash, periods: Periods) -> Self {
-        let (last, due, unsynced, counted) = Default::default();
-        Self { last, due, passes: VecDeque::new(), unsynced, counted, salt, periods }
+        let (last, due, wasteful, unsynced, counted) = Default::default();
+        Self { last, due, wasteful, passes: VecDeque::new(), unsynced, counted, salt, periods }
     }
 
     /// For blocks that have become final. Their versions may lie behind a pass that is under way.
@@ -133,7 +146,7 @@ impl Census {
             (self.last.get(&ring), snapshot.state.released_bytes())
             && released.wrapping_sub(*before) > counted / RELEASED_ONE_IN
         {
-            self.schedule(ring, now);
+            self.wasteful.entry(ring).or_insert(now);
             self.schedule_collectors(now, snapshot.lineage.committee(), yard);
         }
     }
@@ -147,7 +160,9 @@ impl Census {
     fn schedule_collectors(&mut self, now: Instant, Committee { range, .. }: &Committee, yard: &Yard) {
         let shared =
             [range.start.project, range.end.project].into_iter().filter(|project| range.meets(*project));
-        shared.filter_map(|project| yard.seats.collector(project)).for_each(|ring| self.schedule(ring, now));
+        for ring in shared.filter_map(|project| yard.seats.collector(project)) {
+            self.wasteful.entry(ring).or_insert(now);
+        }
     }
 
     /// For a ring of which a neighbour's pass may have missed something.
@@ -188,17 +203,18 @@ impl Census {
         let was_counting = pass.is_counting();
         pass.walk(now, yard, out);
         if was_counting && !pass.is_counting() {
-            self.unsynced.insert(pass.ring, (yard.shelf.sync(out), pass.found));
+            if pass.purpose == Purpose::CheckAndCollect {
+                self.unsynced.insert(pass.ring, (yard.shelf.sync(out), pass.found));
+            }
             self.last.insert(pass.ring, (pass.released, pass.found.bytes));
         }
         let whole = pass.found.lacking == 0 && !pass.in_doubt;
         if pass.is_counting() || (whole && (!pass.walks.is_empty() || pass.sweep(&snapshot, yard, out))) {
             self.passes.push_back(pass);
-        } else {
-            self.schedule(
-                pass.ring,
-                now + if whole { self.periods.rest } else { AFTER_FAILURE.min(self.periods.rest) },
-            );
+        } else if !whole {
+            self.hasten(now, pass.ring);
+        } else if pass.purpose == Purpose::CheckAndCollect {
+            self.schedule(pass.ring, now + self.periods.rest);
         }
     }
 
@@ -229,19 +245,25 @@ impl Census {
         let has_room = |ring: &RingId| {
             self.passes.len() < PASSES && self.passes.iter().all(|pass| pass.ring.founded() != ring.founded())
         };
-        self.due.iter().filter(|(ring, _)| has_room(ring)).map(|(ring, due)| (*due, *ring)).min()
+        self.due
+            .iter()
+            .chain(&self.wasteful)
+            .filter(|(ring, _)| has_room(ring))
+            .map(|(ring, due)| (*due, *ring))
+            .min()
     }
 
     /// A new pass, or else the one that has waited longest of those that may go on.
     fn next_pass(&mut self, now: Instant, yard: &Yard) -> Option<Pass> {
         match self.next_due().filter(|(due, _)| *due <= now) {
-            Some((_, ring)) => self.begin(ring, yard),
+            Some((_, ring)) => self.begin(now, ring, yard),
             None => self.passes.remove(self.passes.iter().position(|pass| pass.deadline() <= now)?),
         }
     }
 
-    fn begin(&mut self, ring: RingId, yard: &Yard) -> Option<Pass> {
-        self.due.remove(&ring);
+    fn begin(&mut self, now: Instant, ring: RingId, yard: &Yard) -> Option<Pass> {
+        let is_due = self.due.extract_if(ring..=ring, |_, due| *due <= now).next().is_some();
+        self.wasteful.remove(&ring);
         self.last.remove(&ring);
         self.salt = Hash::of("keel/census/1", &self.salt);
         let committee = yard.seats.get(ring)?.lineage.committee();
@@ -255,6 +277,7 @@ impl Census {
         }
         Some(Pass {
             ring,
+            purpose: if is_due { Purpose::CheckAndCollect } else { Purpose::Collect },
             time: walks.iter().filter_map(|(ring, _)| yard.seats.time(*ring)).min()?,
             walks,
             in_doubt: false,
@@ -309,7 +332,13 @@ impl Pass {
                     Some((contents, next)) => {
                         self.bookmark = next;
                         bytes = contents.iter().map(|(_, content)| content.size).fold(0, u64::saturating_add);
-                        self.gatherings.extend(contents.into_iter().filter_map(gather));
+                        for (project, content) in contents {
+                            if self.purpose == Purpose::Collect && content.depth == 0 {
+                                self.needed.insert(&ChunkId { project, hash: content.root });
+                            } else {
+                                self.gatherings.extend(gather((project, content)));
+                            }
+                        }
                     }
                     None => lacking += 1,
                 }

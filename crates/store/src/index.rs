@@ -4,6 +4,7 @@
 //! copied from peers. So a damaged entry is "not found", and is written again. An index that no longer
 //! opens, or that stopped the server and then fails a full read, is set aside.
 
+use std::collections::BTreeMap;
 use std::ops::Bound::Excluded;
 use std::panic::{self, AssertUnwindSafe};
 use std::path::PathBuf;
@@ -124,6 +125,20 @@ impl Index {
         entries
             .map_while(|entry| entry.into_inner().ok())
             .filter_map(|(key, value)| borsh::from_slice(&key[1..]).ok().zip(borsh::from_slice(&value).ok()))
+    }
+
+    /// The entries from `first` to `last`, both included. Unlike [`Self::after`], it fails if any is unreadable.
+    pub fn between<K: BorshSerialize + BorshDeserialize + Ord, V: BorshDeserialize>(
+        &self,
+        table: Table,
+        first: &K,
+        last: &K,
+    ) -> io::Result<BTreeMap<K, V>> {
+        let decode = |entry: fjall::Guard| {
+            let (key, value) = entry.into_inner().map_err(to_io)?;
+            Ok((borsh::from_slice(&key[1..])?, borsh::from_slice(&value)?))
+        };
+        self.entries.range(encode(&(table, first))..=encode(&(table, last))).map(decode).collect()
     }
 
     pub fn batch(&self) -> Batch<'_> {

@@ -148,11 +148,18 @@ impl Kept {
         let recent =
             Vec::from_iter(self.unindexed.lock().range((start, Unbounded)).take(limit).map(|(id, _)| *id));
         let places = self.index.after::<Key, Place>(Table::Chunks, after.as_ref().map(key));
-        let describe = |((project, hash), place): (Key, Place)| {
-            let id = ChunkId { project: ProjectId(u128::from_be_bytes(project)), hash };
-            (id, keel_machine::Kept { size: place.size.into(), lease: self.lease_of(&id) })
-        };
-        let indexed = places.filter(|(_, place)| self.exists(*place)).take(limit).map(describe);
+        let places = Vec::from_iter(places.filter(|(_, place)| self.exists(*place)).take(limit));
+        // One scan finds the few leases among many chunks.
+        let span = places.first().zip(places.last());
+        let leases =
+            span.and_then(|((first, _), (last, _))| self.index.between(Table::Leases, first, last).ok());
+        let indexed = places.iter().map(|(key @ (project, hash), place)| {
+            let id = ChunkId { project: ProjectId(u128::from_be_bytes(*project)), hash: *hash };
+            let lease = leases
+                .as_ref()
+                .map_or_else(|| self.lease_of(&id), |all| all.get(key).copied().map(Leases::end));
+            (id, keel_machine::Kept { size: place.size.into(), lease })
+        });
         let recent = recent.into_iter().filter_map(|id| Some((id, self.describe(&id)?)));
         BTreeMap::from_iter(indexed.chain(recent)).into_iter().take(limit).collect()
     }

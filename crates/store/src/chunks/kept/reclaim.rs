@@ -30,7 +30,7 @@ const EDGE_BYTES: u64 = 4096;
 /// behind meets emptier packs, and so frees more for the same effort.
 const COPIED_BYTES: u64 = 512 << 10;
 const SCANNED_BYTES: u64 = 4 << 20;
-const PAUSE: Duration = Duration::from_millis(8);
+const PAUSE: Duration = Duration::from_millis(4);
 const IDLE: Duration = Duration::from_secs(3);
 
 /// What has been discarded from one pack.
@@ -54,13 +54,15 @@ impl Kept {
     pub fn discard(&self, id: &ChunkId, time: Time) -> io::Result<Option<Place>> {
         let _indexing = self.indexing.lock();
         // A lease that cannot be read may be one that holds.
-        let unleased =
-            self.index.try_get(Table::Leases, &key(id)).is_ok_and(|it| it.map(Leases::end) < Some(time));
+        let Ok(lease) = self.index.try_get(Table::Leases, &key(id)) else { return Ok(None) };
+        let unleased = lease.map(Leases::end) < Some(time);
         let place = self.indexed(id).filter(|_| unleased && !self.unindexed.lock().contains_key(id));
         let Some(place) = place.filter(|_| self.doom(id)) else { return Ok(None) };
         let mut batch = self.index.batch();
         batch.remove(Table::Chunks, &key(id));
-        batch.remove(Table::Leases, &key(id));
+        if lease.is_some() {
+            batch.remove(Table::Leases, &key(id));
+        }
         self.count_loss(&mut batch, place);
         batch.commit()?;
         self.guard.lock().doomed = None;
