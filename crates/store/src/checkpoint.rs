@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
-use std::time::Duration;
+use std::sync::mpsc::SyncSender;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use keel_machine::Snapshot;
@@ -17,7 +17,7 @@ use keel_proof::{RingId, Succession, Verifier};
 
 use crate::index::{Index, Table};
 use crate::loans::Loans;
-use crate::nodes::{Collector, Nodes};
+use crate::nodes::{Collection, Collector, Nodes};
 
 /// What a disk keeps of a [`Snapshot`] besides its nodes. It is a claim like any other until verified.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
@@ -73,7 +73,7 @@ impl Checkpoint {
 pub struct Checkpointer {
     index: Index,
     nodes: Arc<Nodes>,
-    grace: Duration,
+    collections: SyncSender<Vec<Collection>>,
     latest: BTreeMap<RingId, Head>,
     /// The rings that were just checkpointed, and the size of their new nodes.
     written: BTreeMap<RingId, usize>,
@@ -87,7 +87,7 @@ impl Checkpointer {
     pub fn open(
         index: Index,
         nodes: Arc<Nodes>,
-        grace: Duration,
+        collections: SyncSender<Vec<Collection>>,
         directory: &Directory,
         verifier: &Verifier,
     ) -> (Self, Vec<Snapshot>) {
@@ -96,12 +96,13 @@ impl Checkpointer {
         let snapshots = Checkpoint::verify_all(stored, directory, verifier, |ring| nodes.source(ring));
         let latest = snapshots.iter().map(|it| (it.ring(), it.certificate.head.clone())).collect();
         let (written, collectors, abandoned) = Default::default();
-        (Self { index, nodes, grace, latest, written, collectors, abandoned, loans }, snapshots)
+        (Self { index, nodes, collections, latest, written, collectors, abandoned, loans }, snapshots)
     }
 
     /// Stores the snapshots durably. A crash keeps all of them or none.
     pub fn store(&mut self, snapshots: &[Snapshot]) -> io::Result<()> {
-        let mut batch = self.index.batch();
+        let index = self.index.clone();
+        let mut batch = index.batch();
         for snapshot in snapshots {
             let (ring, head) = (snapshot.ring(), &snapshot.certificate.head);
             let previous = self.latest.get(&ring).map(|previous| (previous.epoch, previous.height));
@@ -112,13 +113,14 @@ impl Checkpointer {
                 self.loans.begin(&snapshot.lineage, &mut batch);
             }
             self.abandoned.remove(&ring);
-            self.written.insert(ring, self.nodes.flush(ring, &snapshot.state.map().unflushed())?);
-            if previous.is_some_and(|(epoch, height)| snapshot.lineage.has_lost(epoch, height)) {
-                // ⚠ The collector went by a state that is lost, and what that one lacked is coming back.
-                self.written.remove(&ring);
-                self.collectors.remove(&ring);
+            let goes_back = previous.is_some_and(|(epoch, height)| snapshot.lineage.has_lost(epoch, height));
+            if goes_back {
+                // ⚠ The collector went by a state that is lost, and what that state lacked is coming back.
+                self.cancel_collector(ring);
                 self.nodes.archive(ring).reinstate();
             }
+            let written = self.nodes.flush(ring, &snapshot.state.map().unflushed())?;
+            self.written.extend((!goes_back).then_some((ring, written)));
             batch.insert(Table::Checkpoints, &ring, &Checkpoint::of(snapshot));
             self.latest.insert(ring, head.clone());
         }
@@ -131,28 +133,37 @@ impl Checkpointer {
         if !self.nodes.is_left(ring) {
             return Ok(());
         }
+        self.cancel_collector(ring);
         let mut batch = self.index.batch();
         batch.remove(Table::Checkpoints, &ring);
         self.loans.end(ring, &mut batch);
-        self.collectors.remove(&ring);
         self.latest.remove(&ring);
         self.abandoned.insert(ring);
         batch.commit().and_then(|()| self.index.sync()).and_then(|()| self.collect())
     }
 
-    /// Gives back some of the space that no checkpoint needs.
+    /// Deletes the nodes of abandoned rings, and queues a step of the collector for each ring that was checkpointed.
     pub fn collect(&mut self) -> io::Result<()> {
         self.loans.repay(|ring| self.latest.get(&ring).map(|head| head.root))?;
         for ring in self.abandoned.extract_if(.., |ring| !self.loans.bind(*ring)) {
             self.nodes.delete_if_left(ring)?;
         }
+        let mut collections = Vec::new();
         for (ring, written) in std::mem::take(&mut self.written) {
             if let Some(head) = self.latest.get(&ring).filter(|_| !self.loans.bind(ring)) {
-                let collector = self.collectors.entry(ring).or_default();
-                collector.step(&self.nodes, (ring, head.root), written, self.grace)?;
+                let collector = self.collectors.entry(ring).or_default().clone();
+                collections.push(Collection { collector, ring, root: head.root, written });
             }
         }
+        // If the collecting thread has stopped, it has reported why.
+        self.collections.send(collections).ok();
         Ok(())
+    }
+
+    /// Waits for the step that is under way, and calls off those that are queued.
+    fn cancel_collector(&mut self, ring: RingId) {
+        self.written.remove(&ring);
+        self.collectors.remove(&ring).iter().for_each(Collector::cancel);
     }
 }
 

@@ -54,6 +54,7 @@ use chunks::Compactor;
 use device::Device;
 use lane::Lane;
 use log::{Contents, Folder, Log};
+use nodes::Collection;
 use queue::Queue;
 use readers::Readers;
 use shared::Shared;
@@ -61,6 +62,9 @@ use wal_writer::thread::WalThread;
 
 /// Under a second of a busy primary's log.
 const SEGMENT_BYTES: u64 = 16 << 20;
+
+/// Checkpoints wait for the collector of nodes once it is this many behind them.
+const COLLECTOR_LAG: usize = 8;
 
 /// What a cache in memory gives to items that were used again. The rest keeps what was just prefetched until its use.
 const HOT_SHARE: f64 = 0.75;
@@ -115,8 +119,8 @@ impl Store {
         let _lock = lock(folder)?;
         let shared = Arc::new(Shared::open(folder, config, Box::new(report)).map_err(at)?);
         let (index, nodes) = (shared.index.clone(), Arc::clone(&shared.nodes));
-        let (checkpointer, snapshots) =
-            Checkpointer::open(index, nodes, config.node_grace, directory, verifier);
+        let (to_collect, collections) = mpsc::sync_channel(COLLECTOR_LAG);
+        let (checkpointer, snapshots) = Checkpointer::open(index, nodes, to_collect, directory, verifier);
         let log = (config.role == Role::Primary).then(|| open_log(folder, shared.device));
         let (log, contents) = log.transpose().map_err(at)?.unzip();
         let Contents { records, chunks } = contents.unwrap_or_default();
@@ -131,7 +135,14 @@ impl Store {
             threads: Vec::new(),
             _lock,
         };
-        store.start(checkpointer, log, chunks).map_err(at)?;
+        let grace = config.node_grace;
+        let collect = move |shared: &Shared| {
+            collections.into_iter().flatten().try_for_each(|step: Collection| step.run(&shared.nodes, grace))
+        };
+        store
+            .start(checkpointer, log, chunks)
+            .and_then(|()| store.spawn("store-collect".into(), collect))
+            .map_err(at)?;
         Ok((store, Recovered { snapshots, records }))
     }
 

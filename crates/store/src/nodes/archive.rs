@@ -157,16 +157,30 @@ impl Archive {
     }
 
     /// `None` if the node is damaged. Any other failure may pass, and is an error.
-    pub fn read_at(&self, label: Label, number: u32) -> io::Result<Option<Node>> {
+    fn read_at(&self, label: Label, number: u32) -> io::Result<Option<Node>> {
+        let bytes = self.read_bytes(number, label.offset, label.size)?;
+        Ok(bytes.and_then(|bytes| label.decode(bytes)))
+    }
+
+    /// Reads nodes that lie near each other, in the order of their offsets. Damaged ones are left out.
+    pub fn read_together(&self, labels: &[Label], number: u32) -> io::Result<Vec<Node>> {
+        let (Some(first), Some(last)) = (labels.first(), labels.last()) else { return Ok(Vec::new()) };
+        let Some(bytes) = self.read_bytes(number, first.offset, last.offset + last.size - first.offset)?
+        else {
+            // One bad sector must not cost its neighbours.
+            return labels.iter().filter_map(|label| self.read_at(*label, number).transpose()).collect();
+        };
+        let decode =
+            |it: &Label| it.decode(bytes[(it.offset - first.offset) as usize..][..it.size as usize].to_vec());
+        Ok(labels.iter().filter_map(decode).collect())
+    }
+
+    fn read_bytes(&self, number: u32, offset: u32, length: u32) -> io::Result<Option<Vec<u8>>> {
         let open = || page_cache::open_for_random_reads(&self.path(number)).map(Arc::new);
-        match self
-            .files
-            .readers
-            .get_or_insert_with(&number, open)
-            .and_then(|file| label.read(&self.files.page_cache, &file))
-        {
+        let file = self.files.readers.get_or_insert_with(&number, open);
+        match file.and_then(|file| self.files.page_cache.read(&file, offset.into(), length as usize)) {
             Err(error) if device::is_damage(&error) => Ok(None),
-            read => read,
+            read => read.map(Some),
         }
     }
 

@@ -3,6 +3,7 @@
 //! Each time an archive has grown by a quarter, the checkpoint's branches are walked, which names every live node. The
 //! segments with few of those are retired: what is live is appended again, and after a grace they are deleted.
 //! Dead nodes leave the cache at once, or it would fill with them however small the state.
+//! It has a thread of its own, since a walk of a cold map takes seconds, and new nodes pile up while a checkpoint waits.
 //! Nothing is recorded for this, so a crash loses nothing, and no node can be overlooked for ever.
 //!
 //! ⚠ A node that is younger than the root may belong to a later state, or to a copy under way. A segment that has
@@ -15,6 +16,7 @@ use std::time::{Duration, Instant};
 
 use keel_proof::map::{self, MissingNode, Node, NodeSource};
 use keel_proof::{Hash, RingId};
+use parking_lot::Mutex;
 
 use super::archive::{Archive, LEAST_SEGMENT_BYTES, Segment};
 use super::segment::Tag;
@@ -34,8 +36,25 @@ const ROUND_CHECKPOINTS: u64 = 360;
 /// After a checkpoint, about as much is moved as it wrote, and at least this.
 const LEAST_STEP_BYTES: usize = 4 << 20;
 
+/// A retired segment is read in stretches of this size.
+const STRETCH_BYTES: u32 = 256 << 10;
+
+/// One ring's collector. Clones share it.
+#[derive(Clone, Default)]
+pub struct Collector(Arc<Mutex<Progress>>);
+
+/// One step of a collector, for after a checkpoint of this root is durable.
+pub struct Collection {
+    pub collector: Collector,
+    pub ring: RingId,
+    pub root: Hash,
+    /// The size of the checkpoint's new nodes.
+    pub written: usize,
+}
+
 #[derive(Default)]
-pub struct Collector {
+struct Progress {
+    is_cancelled: bool,
     checkpoints: u64,
     /// The root of the last round, and at which checkpoint it began.
     round: (Hash, u64),
@@ -59,8 +78,25 @@ impl NodeSource for Uncached<'_> {
 }
 
 impl Collector {
-    /// For after a checkpoint of this root is durable. `written` is the size of its new nodes.
-    pub fn step(
+    /// Once this returns, no step changes the archive any more.
+    pub fn cancel(&self) {
+        self.0.lock().is_cancelled = true;
+    }
+}
+
+impl Collection {
+    pub fn run(self, nodes: &Nodes, grace: Duration) -> io::Result<()> {
+        let mut progress = self.collector.0.lock();
+        if progress.is_cancelled {
+            Ok(())
+        } else {
+            progress.step(nodes, (self.ring, self.root), self.written, grace)
+        }
+    }
+}
+
+impl Progress {
+    fn step(
         &mut self,
         nodes: &Nodes,
         (ring, root): (RingId, Hash),
@@ -131,9 +167,12 @@ impl Collector {
 
     /// Gives the bytes moved.
     fn retire(&mut self, archive: &Archive, number: u32, quota: usize) -> io::Result<usize> {
-        let mut nodes = Vec::new();
-        for label in archive.retire(number)?.into_iter().filter(|it| self.is_live(it.tag)) {
-            nodes.extend(archive.read_at(label, number)?.map(Arc::new));
+        let (mut live, mut nodes) = (archive.retire(number)?, Vec::new());
+        live.retain(|label| self.is_live(label.tag));
+        for stretch in
+            live.chunk_by(|label, next| label.offset / STRETCH_BYTES == next.offset / STRETCH_BYTES)
+        {
+            nodes.extend(archive.read_together(stretch, number)?.into_iter().map(Arc::new));
         }
         write_gently(archive, &nodes, quota, |_| ())?;
         self.retired.push_back((number, Instant::now(), self.checkpoints));

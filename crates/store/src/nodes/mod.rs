@@ -19,13 +19,13 @@ use crate::device::{self, Device};
 use crate::page_cache::PageCache;
 use archive::{Archive, Files};
 
-pub use collector::Collector;
+pub use collector::{Collection, Collector};
 
 /// Nodes are synced in pieces of about this size, since a vote's sync may queue behind one.
 const PIECE_BYTES: usize = 512 << 10;
 
 /// Pieces are this far apart, unless the whole would then take longer than its limit. Until a checkpoint
-/// and the collection after it are over, the next one's nodes pile up in memory.
+/// is over, the next one's nodes pile up in memory.
 const PIECE_SPACING: Duration = Duration::from_millis(25);
 const LONGEST_WRITE: Duration = Duration::from_secs(2);
 

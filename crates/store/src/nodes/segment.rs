@@ -17,7 +17,6 @@ use keel_proof::map::Node;
 use keel_proof::{Hash, encode};
 
 use crate::device::{self, Device};
-use crate::page_cache::PageCache;
 
 const FRAME_BYTES: usize = 12;
 
@@ -57,11 +56,7 @@ impl Tag {
 
 impl Label {
     /// `None` if the node is damaged.
-    pub fn read(self, page_cache: &PageCache, segment: &File) -> io::Result<Option<Node>> {
-        Ok(self.decode(page_cache.read(segment, self.offset.into(), self.size as usize)?))
-    }
-
-    fn decode(self, bytes: Vec<u8>) -> Option<Node> {
+    pub fn decode(self, bytes: Vec<u8>) -> Option<Node> {
         Node::decode(bytes.into()).ok().filter(|node| Tag::of(&node.hash()) == self.tag)
     }
 }

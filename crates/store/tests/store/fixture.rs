@@ -1,6 +1,6 @@
 //! A store in a temporary folder, and a ring of four whose keys can certify any state.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::{Arc, mpsc};
 
 use keel_machine::{Part, Recovered, Snapshot, Ticket};
@@ -54,10 +54,14 @@ impl Server {
     }
 
     pub fn try_start(&self) -> Result<Running, keel_store::Error> {
+        self.try_start_in(self.folder.path())
+    }
+
+    pub fn try_start_in(&self, folder: &Path) -> Result<Running, keel_store::Error> {
         let (sender, completions) = mpsc::channel();
         let report = move |completion| drop(sender.send(completion));
         let (store, recovered) =
-            Store::open(self.folder.path(), &self.config, &self.directory, &Verifier::default(), report)?;
+            Store::open(folder, &self.config, &self.directory, &Verifier::default(), report)?;
         Ok(Running { store, recovered, completions })
     }
 

@@ -14,7 +14,7 @@ use crate::{bytes_in, files_in, scribble};
 const FILES: u64 = 4000;
 
 /// `None` unless every node is there.
-fn size_of_state(running: &Running, root: Hash) -> Option<u64> {
+pub fn size_of_state(running: &Running, root: Hash) -> Option<u64> {
     let (nodes, mut hashes) = (running.store.disk().nodes(RING), Vec::new());
     each_hash(&*nodes, root, |hash| hashes.push(*hash)).ok()?;
     hashes.iter().map(|hash| Some(nodes.node(hash).ok()?.bytes().len() as u64)).sum()
@@ -160,6 +160,9 @@ fn a_copy_under_way_is_spared_and_what_its_middle_rounds_fetched_goes_in_the_end
     assert!(roots.iter().all(|root| size_of_state(&running, *root).is_some()));
     let copied = State::stored(theirs.root(), running.store.disk().nodes(RING));
     (2..8).for_each(|height| running.checkpoint(server.certify(height, &copied)));
+    // Stopping the store lets the collector finish.
+    drop((running, ours, theirs, copied));
+    let running = server.start();
     assert!(size_of_state(&running, roots[1]).is_none() && size_of_state(&running, roots[5]).is_some());
 }
 
