@@ -12,6 +12,7 @@
 
 mod action;
 pub mod admission;
+mod backlog;
 mod clock;
 mod event;
 pub mod flow;
@@ -33,6 +34,7 @@ use keel_proof::{Blob, Directory, Hash, PublicKey, RingId, SecretKey, ServerId, 
 use keel_wire::Message;
 
 pub use action::{Action, Pinned, Ticket, Write};
+pub use backlog::{Backlog, Next};
 pub use clock::{Instant, Now};
 pub use event::{Event, Notice, Snapshot};
 pub use hedges::{HedgeTimer, Hedges};

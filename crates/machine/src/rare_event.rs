@@ -115,6 +115,8 @@ pub enum RareEvent {
     // The network
     /// Dropped a message that its link had no room for.
     DroppedMessage,
+    /// Dropped a read that had waited for longer than its client would.
+    DroppedStaleRead,
 }
 
 impl RareEvent {

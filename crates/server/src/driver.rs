@@ -8,7 +8,7 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use keel_machine::{Action, Machine, Now, Part};
+use keel_machine::{Action, Machine, Now, Part, RareEvent};
 
 use crate::mailbox::Mailbox;
 use crate::world::World;
@@ -84,7 +84,7 @@ impl Driver {
     fn handle_a_run(&mut self) -> usize {
         let world = Arc::clone(&self.world);
         let mailbox = world.mailboxes.get(self.part).expect("every part has a mailbox");
-        mailbox.run(|input, payer| {
+        let inputs = mailbox.run(|input, payer| {
             let now = world.clock.now();
             world.metrics.on_input(self.part, &input);
             self.machine.handle(now, input, &mut self.actions);
@@ -92,7 +92,11 @@ impl Driver {
             let took = world.clock.instant().since(now.instant);
             payer.into_iter().for_each(|payer| world.charge(payer, took));
             took
-        })
+        });
+        if let dropped @ 1.. = mailbox.take_dropped_reads() {
+            world.metrics.event(RareEvent::DroppedStaleRead).inc_by(dropped);
+        }
+        inputs
     }
 
     fn perform(&mut self) {

@@ -5,18 +5,21 @@
 //! - Among servers and among clients, accounts share the part's thread by the time that their messages take. An
 //!   account that sends too much is not read until its own backlog has shrunk, and slows nobody else.
 //! - The accounts of one [group](Account::group) have one such share together, and a part of the mailbox's memory.
+//! - An account's [`Backlog`] says which of its messages is next, and drops the reads that have waited too long.
 
+use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
-use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use keel_machine::admission::Account;
-use keel_machine::{GroupTurns, Input, Link, Part, Peer};
+use keel_machine::{Backlog, GroupTurns, Input, Link, Next, Part, Peer};
 use keel_net::PerKey;
 use keel_wire::{FRAME_BYTES, Lane, Message};
 use parking_lot::{Condvar, Mutex, MutexGuard};
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, oneshot};
+
+use crate::driver::Clock;
 
 /// The most that servers, and then clients, get of one run.
 const SERVER_RUN: Run = Run { messages: 512, time: Duration::from_millis(4) };
@@ -43,6 +46,7 @@ pub(crate) struct Mailbox {
     arrived_for_task: Notify,
     server_memory: Memory,
     client_memory: Memory,
+    clock: Clock,
 }
 
 /// Who sent a message, and who pays for it.
@@ -77,6 +81,7 @@ struct Queues {
     servers: Lines,
     clients: Lines,
     unhandled: BTreeMap<Link, Unhandled>,
+    dropped_reads: u64,
 }
 
 type LineKey = (Account, Lane);
@@ -91,7 +96,7 @@ struct Lines {
 
 #[derive(Default)]
 struct Line {
-    letters: VecDeque<Letter>,
+    letters: Backlog<Letter>,
     bytes: usize,
     /// Dropped to let the connection be read again.
     brakes: Vec<oneshot::Sender<()>>,
@@ -137,7 +142,14 @@ impl Mailbox {
     fn new(queue_bytes: usize) -> Self {
         let memory = || Memory { bulk: Pool::new(queue_bytes / 2), other: Pool::new(queue_bytes) };
         let (queues, arrived, arrived_for_task) = Default::default();
-        Self { queues, arrived, arrived_for_task, server_memory: memory(), client_memory: memory() }
+        Self {
+            queues,
+            arrived,
+            arrived_for_task,
+            server_memory: memory(),
+            client_memory: memory(),
+            clock: Clock::start(),
+        }
     }
 
     /// Returns when the connection may be read again.
@@ -160,8 +172,8 @@ impl Mailbox {
     }
 
     pub fn post_all(&self, letters: impl IntoIterator<Item = Letter>) {
-        let mut queues = self.queues.lock();
-        letters.into_iter().for_each(|letter| queues.push(letter));
+        let (now, mut queues) = (self.clock.instant(), self.queues.lock());
+        letters.into_iter().for_each(|letter| queues.push(now, letter));
         drop(queues);
         self.wake();
     }
@@ -217,6 +229,11 @@ impl Mailbox {
             + self.run_lines(|queues| &mut queues.clients, &CLIENT_RUN, &mut handle)
     }
 
+    /// How many reads were dropped as stale since the last call.
+    pub fn take_dropped_reads(&self) -> u64 {
+        std::mem::take(&mut self.queues.lock().dropped_reads)
+    }
+
     fn run_lines(
         &self,
         lines: fn(&mut Queues) -> &mut Lines,
@@ -226,11 +243,17 @@ impl Mailbox {
         let (mut queues, mut count, mut time) = (self.queues.lock(), 0, Duration::ZERO);
         let waiting = lines(&mut queues).messages.min(most.messages);
         while count < waiting && time < most.time {
-            let (key, Letter { payer, message, memory }) = lines(&mut queues).pop();
-            let took = MutexGuard::unlocked(&mut queues, || {
-                drop(memory);
-                handle(Input::Message(payer.peer, message), Some(payer))
-            });
+            let (key, next) = lines(&mut queues).pop(self.clock.instant());
+            let (payer, took) = match next {
+                Next::Handle(Letter { payer, message, memory }) => MutexGuard::unlocked(&mut queues, || {
+                    drop(memory);
+                    (payer, handle(Input::Message(payer.peer, message), Some(payer)))
+                }),
+                Next::Drop(letter) => {
+                    queues.dropped_reads += 1;
+                    (letter.payer, Duration::ZERO)
+                }
+            };
             lines(&mut queues).give_turn(key, took);
             queues.handled(payer.peer);
             (count, time) = (count + 1, time + took);
@@ -262,11 +285,11 @@ impl Queues {
         if matches!(peer, Peer::Server(_)) { &mut self.servers } else { &mut self.clients }
     }
 
-    fn push(&mut self, letter: Letter) {
+    fn push(&mut self, now: keel_machine::Instant, letter: Letter) {
         if let Peer::Client(link) = letter.payer.peer {
             self.unhandled.entry(link).or_default().messages += 1;
         }
-        self.lines_of(letter.payer.peer).push(letter);
+        self.lines_of(letter.payer.peer).push(now, letter);
     }
 
     fn handled(&mut self, from: Peer) {
@@ -291,7 +314,7 @@ impl Lines {
         Some(released)
     }
 
-    fn push(&mut self, letter: Letter) {
+    fn push(&mut self, now: keel_machine::Instant, letter: Letter) {
         let key = (letter.payer.account, letter.message.lane());
         if !self.lines.contains_key(&key) {
             self.give_turn(key, FIRST_TURN);
@@ -299,7 +322,8 @@ impl Lines {
         let line = self.lines.entry(key).or_default();
         self.messages += 1;
         line.bytes += letter.bytes();
-        line.letters.push_back(letter);
+        let patience = letter.message.patience();
+        line.letters.push(now, letter, patience);
     }
 
     fn give_turn(&mut self, (account, lane): LineKey, took: Duration) {
@@ -308,20 +332,21 @@ impl Lines {
 
     /// A message must be waiting. The caller gives the line its next turn, so even an empty line pays for its
     /// last message before it is forgotten.
-    fn pop(&mut self) -> (LineKey, Letter) {
+    fn pop(&mut self, now: keel_machine::Instant) -> (LineKey, Next<Letter>) {
         loop {
             let (key, ()) = self.turns.pop().expect("a line with a message has a turn");
             let line = self.lines.get_mut(&key).expect("only a line has a turn");
-            let Some(letter) = line.letters.pop_front() else {
+            let Some(next) = line.letters.pop(now) else {
                 self.lines.remove(&key);
                 continue;
             };
+            let (Next::Handle(letter) | Next::Drop(letter)) = &next;
             self.messages -= 1;
             line.bytes -= letter.bytes();
             if line.bytes < letter.payer.most_backlog() / 2 {
                 line.brakes.clear();
             }
-            return (key, letter);
+            return (key, next);
         }
     }
 }
@@ -349,6 +374,7 @@ mod tests {
     use keel_proof::{Blob, Hash, ProjectId, PublicKey, RingId, ServerId};
     use keel_wire::depot::{ToDepot, Transfer};
     use keel_wire::ring::ToRing;
+    use keel_wire::tree::ToTree;
 
     use super::*;
 
@@ -452,6 +478,20 @@ mod tests {
             post(Transfer::Here(Blob::default()), (1 << 20) - MESSAGE_OVERHEAD_BYTES);
         }
         assert!(post(Transfer::Lack, 0));
+    }
+
+    #[test]
+    fn a_read_that_has_outwaited_its_client_is_dropped_and_holds_nothing_up() {
+        let mailbox = Mailbox::new(0);
+        // All zeros: a read with no patience.
+        let read = borsh::BorshDeserialize::deserialize_reader(&mut std::io::repeat(0)).unwrap();
+        let posting = pin!(mailbox.post(user(1, 1), Message::Tree(ToTree::Read(read)), 0));
+        assert!(posting.poll(&mut Context::from_waker(Waker::noop())).is_ready());
+        mailbox.post_gone(link(1));
+        std::thread::sleep(Duration::from_millis(1));
+        assert!(take(&mailbox).is_empty());
+        assert_eq!(mailbox.take_dropped_reads(), 1);
+        assert!(matches!(take(&mailbox)[..], [Input::Gone(_)]));
     }
 
     #[test]

@@ -1,7 +1,8 @@
 //! Shares the network's threads among accounts, and not among connections.
 //!
 //! The runtime gives each connection that has work a turn, so an account with a hundred downloads would take a
-//! hundred turns for each one that a vote gets.
+//! hundred turns for each one that a vote gets. A crowd of accounts would do the same, so all clients together have
+//! only a few turns too: a vote waits for about 4 ms of their work, however many they are.
 
 use std::future::poll_fn;
 use std::pin::pin;
@@ -25,11 +26,15 @@ const GROUP_QUANTUM: Duration = Duration::from_micros(500);
 /// A group has as many turns as this many accounts, so that its users can keep a server's threads busy.
 const GROUP_TURNS: usize = 4;
 
-/// By account and by group, and apart for the threads that carry the further strands.
+/// All clients together have as many turns as this many accounts.
+const CLIENT_TURNS: usize = 2 * GROUP_TURNS;
+
+/// By account, by group and for all clients, and apart for the threads that carry the further strands.
 #[derive(Default)]
 pub(super) struct Turns {
     accounts: PerKey<(Account, bool), Semaphore>,
-    groups: PerKey<(Account, bool), Group>,
+    /// `None` stands for all clients.
+    groups: PerKey<(Option<Account>, bool), Group>,
 }
 
 pub(super) struct Group {
@@ -37,12 +42,18 @@ pub(super) struct Group {
     used: Mutex<Duration>,
 }
 
+/// The turns of an account, of its group, and of all clients.
+type Shares = (Arc<Semaphore>, Arc<Group>, Arc<Group>);
+
 impl Turns {
-    pub fn of(&self, account: Account, is_further: bool) -> (Arc<Semaphore>, Arc<Group>) {
+    pub fn of(&self, account: Account, is_further: bool) -> Shares {
         let threads = if is_further { haul::MOST_THREADS } else { 1 };
-        let group = || Group { turns: Semaphore::new(GROUP_TURNS * threads), used: Mutex::default() };
+        let group = |of, turns: usize| {
+            let new = || Group { turns: Semaphore::new(turns * threads), used: Mutex::default() };
+            self.groups.get((of, is_further), new)
+        };
         let own = self.accounts.get((account, is_further), || Semaphore::new(threads));
-        (own, self.groups.get((account.group(), is_further), group))
+        (own, group(Some(account.group()), GROUP_TURNS), group(None, CLIENT_TURNS))
     }
 }
 
@@ -56,22 +67,19 @@ impl Group {
     }
 }
 
-/// Runs a connection, each step of it under a turn of its account and of its group. A connection that waits for
-/// anything else holds neither.
-pub(super) async fn in_turn<T>(
-    connection: impl Future<Output = T>,
-    turns: impl Fn() -> (Arc<Semaphore>, Arc<Group>),
-) -> T {
+/// Runs a connection, each step of it under a turn of each of its shares. A connection that waits for anything
+/// else holds none.
+pub(super) async fn in_turn<T>(connection: impl Future<Output = T>, turns: impl Fn() -> Shares) -> T {
     let mut connection = pin!(connection);
     loop {
-        let (account, group) = turns();
-        let turn = (account.acquire().await, group.turns.acquire().await);
+        let (account, group, clients) = turns();
+        let turn = (account.acquire().await, group.turns.acquire().await, clients.turns.acquire().await);
         let began = Instant::now();
         if let Poll::Ready(ended) = poll_fn(|context| Poll::Ready(connection.as_mut().poll(context))).await {
             return ended;
         }
         let step = began.elapsed();
-        if group.charge(step) || step >= LONG_STEP {
+        if [group.charge(step), clients.charge(step), step >= LONG_STEP].contains(&true) {
             yield_now().await;
         } else {
             drop(turn);
@@ -95,10 +103,10 @@ mod tests {
 
     use super::*;
 
-    /// How many steps of this length the connections of these users take while a vote takes 20.
-    async fn steps_beside_a_vote(users: impl Iterator<Item = u32>, step: Duration) -> usize {
+    /// How many steps of this length the connections of these users, each with a sponsor, take while a vote takes 20.
+    async fn steps_beside_a_vote(users: impl Iterator<Item = (u32, u32)>, step: Duration) -> usize {
         let (turns, steps) = (Arc::new(Turns::default()), Arc::new(AtomicUsize::new(0)));
-        for user in users {
+        for (user, sponsor) in users {
             let (turns, steps) = (Arc::clone(&turns), Arc::clone(&steps));
             let busy = async move {
                 loop {
@@ -108,7 +116,8 @@ mod tests {
                     yield_now().await;
                 }
             };
-            let user = KnownUser { key: PublicKey(Hash::of("user", &user).0), sponsor: PublicKey([0; 32]) };
+            let [key, sponsor] = [user, sponsor].map(|number| PublicKey(Hash::of("user", &number).0));
+            let user = KnownUser { key, sponsor };
             tokio::spawn(in_turn(busy, move || turns.of(Account::User(user), false)));
         }
         let vote = async move {
@@ -122,17 +131,25 @@ mod tests {
 
     #[tokio::test]
     async fn a_hundred_busy_connections_take_no_more_steps_than_a_few() {
-        assert!((1..=100).contains(&steps_beside_a_vote(std::iter::repeat_n(0, 100), LONG_STEP).await));
+        assert!((1..=100).contains(&steps_beside_a_vote(std::iter::repeat_n((0, 0), 100), LONG_STEP).await));
     }
 
     #[tokio::test]
     async fn short_steps_under_many_keys_of_one_sponsor_add_up() {
-        assert!((1..=2000).contains(&steps_beside_a_vote(0..5000, LONG_STEP / 2).await));
+        assert!(
+            (1..=2000).contains(&steps_beside_a_vote((0..5000).map(|user| (user, 0)), LONG_STEP / 2).await)
+        );
+    }
+
+    #[tokio::test]
+    async fn a_crowd_of_sponsors_takes_no_more_steps_than_a_few() {
+        let crowd = (0..5000).map(|user| (user, user));
+        assert!((1..=4000).contains(&steps_beside_a_vote(crowd, LONG_STEP / 2).await));
     }
 
     #[test]
     fn a_group_gives_way_after_each_quantum_however_short_its_steps() {
-        let (_, group) = Turns::default().of(Account::Strangers, false);
+        let (_, group, _) = Turns::default().of(Account::Strangers, false);
         assert_eq!((0..1000).filter(|_| group.charge(GROUP_QUANTUM / 100)).count(), 10);
     }
 }

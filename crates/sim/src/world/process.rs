@@ -168,7 +168,7 @@ impl Process {
         if let Some((part, letter)) = self.network.finish_reading()
             && let Some(at) = self.thread_of(part)
         {
-            self.threads[at].timed.mailbox.post(letter);
+            self.threads[at].timed.mailbox.post(now.instant, letter);
             self.wake(now, at, out);
         }
         let time = self.network.begin_reading(now, processors, &self.context.verifier, &mut self.admission);

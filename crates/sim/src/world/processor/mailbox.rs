@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use keel_machine::admission::Account;
-use keel_machine::{GroupTurns, Input};
+use keel_machine::{Backlog, GroupTurns, Input, Instant, Next};
 use keel_wire::Lane;
 
 use super::Letter;
@@ -34,7 +34,7 @@ pub struct Mailbox {
 
 #[derive(Default)]
 struct Lines {
-    lines: BTreeMap<Line, VecDeque<Letter>>,
+    lines: BTreeMap<Line, Backlog<Letter>>,
     /// Each line once, but for the one that is being handled.
     turns: GroupTurns<Line, Line, ()>,
     messages: usize,
@@ -54,14 +54,15 @@ impl Mailbox {
         self.own.push_back(input);
     }
 
-    pub fn post(&mut self, letter: Letter) {
+    pub fn post(&mut self, now: Instant, letter: Letter) {
         let line = (letter.account, letter.message.lane());
         let Lines { lines, turns, messages, .. } = self.lines_of(line);
         let letters = lines.entry(line).or_insert_with(|| {
             turns.push_costing(group_of(line), line, (), FIRST_TURN.as_nanos() as usize);
-            VecDeque::new()
+            Backlog::default()
         });
-        letters.push_back(letter);
+        let patience = letter.message.patience();
+        letters.push(now, letter, patience);
         *messages += 1;
     }
 
@@ -75,12 +76,12 @@ impl Mailbox {
     }
 
     /// A peer's message comes with its line, which gets no further turn until [`Self::handled`].
-    pub fn next_of_run(&mut self) -> Option<(Input, Option<Line>)> {
+    pub fn next_of_run(&mut self, now: Instant) -> Option<(Input, Option<Line>)> {
         if self.own_in_run > 0 {
             self.own_in_run -= 1;
             return Some((self.own.pop_front()?, None));
         }
-        let (line, letter) = self.servers.pop().or_else(|| self.clients.pop())?;
+        let (line, letter) = self.servers.pop(now).or_else(|| self.clients.pop(now))?;
         Some((Input::Message(letter.from, letter.message), Some(line)))
     }
 
@@ -96,13 +97,15 @@ impl Mailbox {
 }
 
 impl Lines {
-    fn pop(&mut self) -> Option<(Line, Letter)> {
+    fn pop(&mut self, now: Instant) -> Option<(Line, Letter)> {
         while self.budget.messages > 0 && !self.budget.time.is_zero() {
             let (line, ()) = self.turns.pop()?;
-            if let Some(letter) = self.lines.get_mut(&line)?.pop_front() {
+            while let Some(next) = self.lines.get_mut(&line)?.pop(now) {
                 self.messages -= 1;
-                self.budget.messages -= 1;
-                return Some((line, letter));
+                if let Next::Handle(letter) = next {
+                    self.budget.messages -= 1;
+                    return Some((line, letter));
+                }
             }
             self.lines.remove(&line);
         }

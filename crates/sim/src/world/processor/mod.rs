@@ -1,6 +1,6 @@
 //! Processors that take time. A server's work waits for the thread that does it, in the order of the real server.
 //!
-//! The network's threads read for each account in turn, and check users' signatures ahead. Each part's thread takes
+//! The network's threads read for each other server in turn, with one turn for all clients, and check users' signatures ahead. Each part's thread takes
 //! a run of inputs from its mailbox, and is then polled. A job takes a worker. Every thread has a core to itself. A mailbox has no bound,
 //! so a backlog stands here that would really stand in the sender's outbox.
 
@@ -10,7 +10,7 @@ mod mailbox;
 use std::time::Duration;
 
 use keel_machine::admission::{Account, Admission};
-use keel_machine::{Action, Input, Instant, Machine, Now, Part, Peer, Turns};
+use keel_machine::{Action, GroupTurns, Input, Instant, Machine, Now, Part, Peer};
 use keel_proof::{Verifier, Work};
 use keel_wire::{Lane, Message};
 
@@ -29,7 +29,8 @@ pub struct Letter {
 /// The threads of the network, taken together.
 #[derive(Default)]
 pub struct NetworkThreads {
-    unread: Turns<(Account, Lane), (Part, Letter)>,
+    /// Each connection of a server is a group. All clients are one more.
+    unread: GroupTurns<Option<(Account, Lane)>, (Account, Lane), (Part, Letter)>,
     reading: Option<(Part, Letter)>,
     free_at: Instant,
 }
@@ -47,7 +48,9 @@ pub struct PartThread {
 impl NetworkThreads {
     /// Returns whether they were idle, and must be given their next step.
     pub fn receive(&mut self, part: Part, letter: Letter) -> bool {
-        self.unread.push((letter.account, letter.message.lane()), (part, letter));
+        let line = (letter.account, letter.message.lane());
+        let group = matches!(letter.account, Account::Server(_)).then_some(line);
+        self.unread.push_costing(group, line, (part, letter), 1);
         self.reading.is_none()
     }
 
@@ -100,7 +103,7 @@ impl PartThread {
         if !self.is_busy {
             return None;
         }
-        let next = self.mailbox.next_of_run();
+        let next = self.mailbox.next_of_run(now.instant);
         self.must_poll = next.is_some();
         let (input, line) = next.unzip();
         let sender = if let Some(Input::Message(from, _)) = input { Some(from) } else { None };
