@@ -52,6 +52,7 @@ the day it was written, and [docs/benchmarks.md](../docs/benchmarks.md) has the 
 **How we know**
 - [The simulator](the-simulator.md), and [an honest opponent](an-honest-opponent.md) to put in it
 - [Finite links and processors](finite-links-and-processors.md) in the simulator, and [forging any message](forging-any-message.md)
+- [Writing the protocol down](writing-the-protocol-down.md): a model of every rule, and the hole that the argument found
 - [A test for every rule](a-test-for-every-rule.md): planted bugs
 - [The lab's load](the-labs-load.md), and [judging its history](judging-a-history.md)
 - [Links like real ones](links-like-real-ones.md): real packets on one machine, and the collapses that they show

@@ -60,7 +60,7 @@ tip to a third head, prepared already, from which its second vote descends. That
 first vote and does not descend from it, so those two conflict as well. We have swapped one of the pair for a head
 that was prepared strictly earlier, and that cannot go on for ever.
 
-The exhaustive model that came with the design does not have this rule. It rests on this argument and the simulator.
+The first exhaustive model did not have this rule. `spec/model.py` now does.
 
 ## The voting key lives in the vote log
 

@@ -37,5 +37,5 @@ Chained, pipelined PBFT in `crates/ring`, with no IO and no clock. Two syncs a b
 one signature for everything that waits. It was a bet, since there was no core of ours to measure, and the
 table above is what it had to beat. `docs/benchmarks.md` sets the two side by side.
 
-The price is that the proof of safety is ours to keep. The rules are at the top of `seat/vote.rs`,
-`seat/view_change.rs` and `seat/rejoin.rs`, and the simulator runs that very code.
+The price is that the proof of safety is ours to keep. It is in
+[docs/protocol.md](../docs/protocol.md), and the simulator runs the very code that it describes.

@@ -1,7 +1,7 @@
 //! Bringing back a ring that has no quorum.
 //!
-//! 1. Fence the survivors, so that nothing more can be saved in this epoch.
-//! 2. Take the highest prepared head that any of them has kept. A saved update has 2f+1 signers, each of
+//! 1. Fence the survivors (rules F1 and F2), so that nothing more can be saved in this epoch.
+//! 2. Take the highest prepared head that any of them has kept (rule F3). A saved update has 2f+1 signers, each of
 //!    which kept its head or a later one. So if one honest signer survives, nothing saved is lost.
 //! 3. Wait until the other survivors hold that head too, since the one that showed it may be a liar.
 //! 4. Only now sign that head, with the next members.
@@ -9,7 +9,7 @@
 //! A member that has lost its key may still hold the highest head, so it takes part in every step. But it may have
 //! forgotten a vote, so it is not counted as a signer that survives.
 //!
-//! ⚠ An epoch must have one successor, or clients would part ways for good. So a recovery that was signed
+//! Rule F4: an epoch must have one successor, or clients would part ways for good. So a recovery that was signed
 //! before is used again, and one that goes on from a handover skips the epoch that the handover named.
 
 use std::collections::BTreeMap;

@@ -1,4 +1,4 @@
-//! Proof that a member lied: its signatures on two claims that no honest member makes both of.
+//! Proof that a member lied (rule A1): its signatures on two claims that no honest member makes both of.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 

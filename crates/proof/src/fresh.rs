@@ -1,4 +1,4 @@
-//! Evidence that a certificate reflects every update saved before a read began.
+//! Rule Q4: evidence that a certificate reflects every update saved before a read began.
 //!
 //! Whoever cast a commit vote attests a position at or past it. A saved update has 2f+1 such voters,
 //! so any 2f+1 attestations include an honest one of them. A certificate at or past all 2f+1 is

@@ -191,7 +191,7 @@ impl Lineage {
 }
 
 impl Verifier {
-    /// The committee that follows `current`, or `None` if the succession ended an earlier epoch.
+    /// Rule E3. The committee that follows `current`, or `None` if the succession ended an earlier epoch.
     pub fn succession(
         &self,
         current: &Committee,

@@ -1,6 +1,6 @@
 //! What can be asked of a ring's state, and the one form that every answer takes.
 //!
-//! An answer is a certificate and the nodes that a lookup visits. To verify it is to run the same
+//! Rule Q1: an answer is a certificate and the nodes that a lookup visits. To verify it is to run the same
 //! lookup over those nodes.
 
 use std::io;

@@ -1,6 +1,6 @@
 //! The one way in which a voting key signs: sync, then seal everything that waits under one signature.
 //!
-//! A statement joins a seal only once what it vouches for is synced, because anyone who sees the
+//! Rule D1: a statement joins a seal only once what it vouches for is synced, because anyone who sees the
 //! signature can guess the other leaves. One signature is made at a time, for all the rings that share a key,
 //! so a slow signer costs latency and no throughput. Commit votes mostly need no signature of their own: see
 //! [`crate::veil`].

@@ -1,4 +1,4 @@
-//! Commit votes that are signed ahead of time, so that a save waits for the signer once and not twice.
+//! Rule D2: commit votes that are signed ahead of time, so that a save waits for the signer once and not twice.
 //!
 //! The signature on a prepare vote also covers the commit vote for the same head. That leaf's sibling is a
 //! secret, so nobody can make its path, and without a path it is no vote. It becomes one when we show the

@@ -37,7 +37,7 @@ impl Rules {
         }
     }
 
-    /// Content that does not ride in the batch must be safe on 2f+1 members already.
+    /// Rule X2. Content that does not ride in the batch must be safe on 2f+1 members already.
     fn check_receipts(&self, Entry { signed, receipts }: &Entry, time: Time) -> Result<(), Invalid> {
         match signed.request.large_content() {
             Some(content) => {

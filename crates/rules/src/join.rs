@@ -3,7 +3,7 @@
 //! Each joiner signs its own request, and the last of them ends the epoch. So the handover cannot be
 //! proposed before all of them are ready.
 //!
-//! ⚠ At most f members leave at once. A joiner trails the ring a little, so an honest signer of the last blocks
+//! Rule M5: at most f members leave at once. A joiner trails the ring a little, so an honest signer of the last blocks
 //! and receipts must stay for it to fetch them from.
 
 use std::time::Duration;

@@ -2,6 +2,7 @@
 
 mod mutants;
 mod s3;
+mod spec;
 
 use std::path::{Path, PathBuf};
 use std::process::Command;
@@ -37,8 +38,10 @@ fn main() -> anyhow::Result<()> {
     match Task::parse() {
         Task::Check => {
             cargo("fmt --all --check", &[])?;
+            let model = std::thread::spawn(spec::check_model);
             cargo("clippy --workspace --all-targets --locked -- -D warnings", &[])?;
             cargo("test --workspace --locked --no-run", &[])?;
+            model.join().expect("running the model does not panic")?;
             // Or the tests' servers would sync behind the gigabytes that the build has just written.
             run(&mut Command::new("sync"))?;
             cargo("test --workspace --locked --no-fail-fast", &[])?;

@@ -75,6 +75,7 @@ impl Read {
     ) -> Result<Certified<Found>, Trouble> {
         let certificate = turn.certificate(self.ring, self.known, &answer)?;
         let head = &certificate.head;
+        // Rule Q2.
         if head.height < self.floor.height {
             return Err(Invalid::Malformed("it is older than what you have seen").into());
         }
@@ -92,7 +93,7 @@ impl Read {
             age = Duration::ZERO;
         }
         let (value, visited) = certificate.lookup_holding(query, &answer.proof, left_out)?;
-        // ⚠ Both halves of a split hold outcomes and rights, but only the key's own half has the latest.
+        // Rule S5. Both halves of a split hold outcomes and rights, but only the key's own half has the latest.
         // ⚠ A head from before a split speaks for both halves, and the user may have seen more of the other.
         if !head.range.contains(&self.key) || turn.knowledge.is_divided(&head.range) {
             return Err(Trouble::Retired);

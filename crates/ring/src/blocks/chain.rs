@@ -1,8 +1,8 @@
 //! The blocks that a member holds: the final head, the candidates above it, and the recent past.
 //!
 //! To hold a block is to have executed it and all its ancestors, and logged them with their content.
-//! A candidate is dropped only when a certificate has passed its height, since any prepared one may
-//! become the base of a view.
+//! Rule B4: a candidate is dropped only when a certificate has passed its height, since any prepared
+//! candidate may become the base of a view.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -14,26 +14,29 @@ use keel_rules::Executed;
 
 use super::Tip;
 
-/// How far a member may fall behind and still catch up by blocks.
+/// How long final blocks are kept in memory. A member that is further behind must copy a whole state.
 pub(crate) const RECENT: Duration = Duration::from_secs(15);
 
-/// Kept however old, for a member that missed the last moments before an outage.
+/// This many final blocks are kept however old they are, for a member that missed the last moments before an outage.
 pub(crate) const RECENT_BLOCKS: usize = 64;
 
-/// Bounds the memory of a very busy ring's past.
+/// The most bytes of memory that one ring's recent blocks may take.
 const RECENT_WEIGHT: usize = 128 * 1024 * 1024;
 
-/// The same for all of a server's rings together, since one user can keep them all busy.
+/// The most bytes that the recent blocks of all a server's rings may take, since one user can keep every ring busy.
 const ALL_RECENT_WEIGHT: usize = RECENT_WEIGHT * 3 / 2;
 
-/// What an entry costs in memory beyond its encoding. A block costs as much as four.
+/// The bytes of memory that an entry takes beyond its encoding. A block's own overhead counts as four entries.
 const ENTRY_OVERHEAD: usize = 1024;
 
+/// An executed block, with the state that it leads to.
 pub(crate) struct Held {
     pub block: Arc<Block>,
     pub executed: Executed,
-    /// The view in which we took it on no quorum's word, if we did.
+    /// The view in which we executed the block, if no quorum had voted for it by then. A leader may fill only so much
+    /// memory with such blocks.
     pub on_trust: Option<View>,
+    /// About how many bytes of memory the block takes.
     weight: usize,
 }
 
@@ -51,12 +54,12 @@ pub(crate) struct Chain {
     certificate: Option<Verified<Certificate>>,
     candidates: BTreeMap<Hash, Held>,
     recent: BTreeMap<Hash, Arc<Block>>,
-    /// With the weight of each.
+    /// The hash and weight of each recent block, oldest first.
     recent_order: VecDeque<(Hash, usize)>,
     recent_weight: usize,
 }
 
-/// The ring that keeps the most gives way.
+/// Drops recent blocks from whichever ring keeps the most, until all the rings fit in [`ALL_RECENT_WEIGHT`].
 pub(crate) fn trim_recent(mut chains: Vec<&mut Chain>) {
     while chains.iter().map(|chain| chain.recent_weight).sum::<usize>() > ALL_RECENT_WEIGHT
         && let Some(largest) = chains.iter_mut().max_by_key(|chain| chain.recent_weight)
@@ -104,7 +107,7 @@ impl Chain {
         self.executed(hash).is_some()
     }
 
-    /// Whether a prepared head may still matter, and is not held.
+    /// Whether a prepared head still has to be fetched: we do not hold it, and have no certificate at or past it.
     pub fn lacks(&self, prepared: &Quorum) -> bool {
         let superseded = self.certificate().is_some_and(|certificate| {
             (certificate.head.epoch, certificate.position()) >= (prepared.head.epoch, prepared.position())
@@ -121,7 +124,7 @@ impl Chain {
         self.candidates.values()
     }
 
-    /// About how much memory the candidates take that were taken on trust in this view.
+    /// The weight of the candidates that we executed in this view before any quorum had voted for them.
     pub fn weight_on_trust(&self, view: View) -> usize {
         self.candidates().filter(|held| held.on_trust == Some(view)).map(|held| held.weight).sum()
     }
@@ -146,7 +149,7 @@ impl Chain {
     }
 
     /// Makes a certified candidate and its ancestors final, and returns them, oldest first. Returns
-    /// nothing if it is not a candidate that descends from the final head.
+    /// nothing if the certified head is not a candidate that descends from the final head.
     pub fn finalize(&mut self, certificate: &Verified<Certificate>) -> Vec<Held> {
         let target = certificate.head.hash();
         let last = Tip { height: self.height(), hash: self.last_hash };
@@ -170,7 +173,8 @@ impl Chain {
         self.move_to(Executed::at(head, state), &snapshot.certificate);
     }
 
-    /// Hands over the candidates' blocks, because their states can no longer be read.
+    /// Removes the candidates and returns their blocks, to be executed again. Their states rest on a state that is about
+    /// to be replaced.
     pub fn take_candidates(&mut self) -> Vec<Arc<Block>> {
         std::mem::take(&mut self.candidates).into_values().map(|held| held.block).collect()
     }

@@ -1,4 +1,4 @@
-//! The blocks that a member has: those that it has executed, and those that wait to be.
+//! The blocks that a member has: executed blocks in [`chain`], and blocks that wait for execution in [`orphans`].
 
 pub(crate) mod chain;
 pub(crate) mod orphans;
@@ -8,7 +8,7 @@ use keel_proof::{Hash, Head, Height};
 
 pub(crate) use chain::Chain;
 
-/// Names a block.
+/// Names a block by its height and the hash of its head.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Tip {
     pub height: Height,

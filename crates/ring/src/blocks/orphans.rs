@@ -24,22 +24,23 @@ enum Prefetch {
     Done,
 }
 
+/// How a block came to us, which decides how much of it must be checked, and who is to blame if it is invalid.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Origin {
     /// From the leader of its view.
     Proposed,
     /// From any peer.
     Fetched,
-    /// A quorum has voted for it or for a descendant, so honest members have checked its signatures.
+    /// A quorum has voted for the block or for a descendant, so honest members have checked its users' signatures.
     Vouched,
 }
 
 #[derive(Default)]
 pub(crate) struct Orphans {
     by_hash: BTreeMap<Hash, Orphan>,
-    /// (parent, child).
+    /// Pairs of a parent's hash and its child's, to find the children of a block that has just been executed.
     by_parent: BTreeSet<(Hash, Hash)>,
-    /// Those whose parent is held.
+    /// The orphans whose parent is held, in order of arrival.
     unblocked: VecDeque<Hash>,
     bytes: usize,
 }
@@ -50,7 +51,7 @@ pub(crate) fn parcel_bytes(parcel: &Parcel) -> usize {
 }
 
 impl Orphans {
-    /// When full, it starts afresh.
+    /// Adds a block. If the orphans already take [`ORPHAN_BYTES`], all the others are dropped first.
     pub fn insert(&mut self, hash: Hash, parcel: Parcel, origin: Origin, parent_is_held: bool) {
         self.remove(&hash);
         if self.is_full() {
@@ -119,7 +120,7 @@ impl Orphans {
         self.by_hash.entry(hash).and_modify(|orphan| orphan.prefetch = Prefetch::Done);
     }
 
-    /// The newest ancestor of `hash`, itself included, that is not here.
+    /// The newest block that is not among the orphans, going back from `tip` through its ancestors.
     pub fn first_absent(&self, mut tip: (Height, Hash)) -> (Height, Hash) {
         while let Some(orphan) = self.by_hash.get(&tip.1) {
             tip = (Height(tip.0.0.saturating_sub(1)), orphan.parcel.block.head.parent);

@@ -1,4 +1,4 @@
-//! Finding a member that voted for two heads, or that left a head which it committed out of its VIEW-CHANGE.
+//! Rule A1: finding a member that voted for two heads, or whose VIEW-CHANGE hides a head that it committed.
 //!
 //! Such a liar shows each peer only one of its two statements. But votes for different heads at one position mean
 //! that someone has lied, so a member that sees them relays the votes that it has. Likewise a member that joins a
@@ -10,7 +10,7 @@ use keel_wire::ring::{ToMember, ViewChange, Vote};
 use super::{Ctx, Event, Pbft, Recipient};
 
 impl Pbft {
-    /// The votes at the latest position where they were not all for one head, unless they were taken before.
+    /// The votes at the latest position where they were not all for one head. Each dispute is returned only once.
     pub fn take_disputed_votes(&mut self) -> Option<Vec<(ServerId, Vote)>> {
         self.tally.take_disputed()
     }
@@ -42,7 +42,7 @@ impl Pbft {
         }
     }
 
-    /// The votes of our last certificate, if it is of this epoch.
+    /// The votes of our last certificate, if that certificate is of this epoch.
     fn last_commits(&self, ctx: &Ctx) -> Vec<(ServerId, Vote)> {
         let Some(last) = ctx.chain.certificate().filter(|last| last.head.epoch == self.committee.epoch)
         else {

@@ -1,4 +1,4 @@
-//! All of safety: chained PBFT within one epoch of one ring.
+//! All of safety: chained PBFT within one epoch of one ring. `docs/protocol.md` states and argues the numbered rules.
 //!
 //! Only this module writes a member's view, tip and lock. It has no timers. When to leave a view is the
 //! [`crate::pacemaker`]'s decision, and any decision is safe, so a bug there can cost time but never cause a fork.
@@ -8,7 +8,8 @@
 //! - [`tally`] counts votes, and [`evidence`] finds members that signed conflicting statements.
 //!
 //! Each rule reads a [`Ctx`] and adds to its [`Effects`]. Safety also needs two things of the caller: it syncs the
-//! effects' records before it signs their statements, and it sets [`Ctx::may_sign`] only while the vote log is whole.
+//! effects' records before it signs their statements (rule D1), and it sets [`Ctx::may_sign`] only while the vote log
+//! is whole (rules R1 to R3).
 
 mod evidence;
 mod tally;
@@ -42,7 +43,7 @@ pub(crate) struct Pbft {
     state: VoteState,
     /// The highest head that we know to be prepared.
     lock: Option<QuorumCert>,
-    /// The highest prepared head whose chain we also hold.
+    /// The highest prepared head whose chain we also hold. A recovery chooses among these (rule F3).
     held_lock: Option<QuorumCert>,
     /// The leader's first proposal for each height in this view.
     proposals: BTreeMap<Height, Hash>,
@@ -86,7 +87,7 @@ pub(crate) struct Effects {
     pub statements: Vec<Statement>,
     pub messages: Vec<(Recipient, ToMember)>,
     pub events: Vec<Event>,
-    /// Last, because a certificate may end the epoch. The flag says whether it is among the records.
+    /// To apply last, because a certificate may end the epoch. The flag says whether `records` holds the certificate.
     pub certificates: Vec<(Verified<Certificate>, bool)>,
 }
 
@@ -141,7 +142,7 @@ impl Pbft {
         }
     }
 
-    /// Stops voting in this epoch for good.
+    /// Rule F1: stops voting in this epoch for good.
     pub fn fence(&mut self, ctx: &mut Ctx) {
         self.state.fenced = true;
         self.persist(ctx);
@@ -166,7 +167,7 @@ impl Pbft {
         self.held_lock = None;
     }
 
-    /// One of our statements is synced and signed.
+    /// Sends and counts one of our own statements, which is now synced and signed.
     pub fn on_signed(&mut self, ctx: &mut Ctx, claim: Claim, seal: keel_proof::Seal) {
         match claim {
             Claim::Vote(phase, ballot) => {
@@ -210,7 +211,7 @@ impl Pbft {
         self.committee.leader(self.view()).server
     }
 
-    /// Whether we have left the last view, and this one has no base yet.
+    /// Whether we have left the last view, and the present view has no base yet.
     pub fn is_changing_view(&self) -> bool {
         self.state.tip.is_none()
     }
@@ -223,7 +224,7 @@ impl Pbft {
         self.held_lock.as_ref()
     }
 
-    /// At or past every commit vote that we have cast (rule C2), which is why fresh reads ask for it.
+    /// The lock's position, which is at or past every commit vote that we have cast (rule C2). Fresh reads rely on that.
     pub fn locked_at(&self) -> Option<Position> {
         self.lock.as_ref().map(|lock| lock.position())
     }
@@ -242,7 +243,7 @@ impl Pbft {
         Some(Tip { height, hash })
     }
 
-    /// A member's highest votes, which show it whether its disk was rolled back.
+    /// The highest votes that we have from a member. After a restart, that member compares them with its log (rule R2).
     pub fn highest_votes_of(&self, member: ServerId) -> Vec<Vote> {
         self.tally.highest_of(member)
     }

@@ -9,7 +9,7 @@ use keel_proof::{Ballot, Claim, Committee, Hash, Head, Height, Phase, Quorum, Se
 use keel_proof::{Position, Verified, Verifier, View};
 use keel_wire::ring::Vote;
 
-/// Votes are kept this far below the final head, to set beside what the others heard.
+/// Votes are kept for this many heights below the final head, so that relayed votes can be compared with them.
 const KEPT_HEIGHTS: u64 = 128;
 
 type Round = (Height, View, Phase);
@@ -23,8 +23,9 @@ pub(super) struct Tally {
     slots: BTreeMap<Round, Slot>,
     /// Votes below this height are dropped.
     floor: Height,
+    /// The latest phase and position at which members voted for different heads.
     disputed: Option<(Phase, Position)>,
-    /// Each member's highest vote of each phase, to show it if it comes back with an old disk.
+    /// Each member's highest vote of each phase. A member that comes back with an old disk is shown its own (rule R2).
     highest: BTreeMap<(ServerId, Phase), Vote>,
 }
 
@@ -32,10 +33,12 @@ pub(super) struct Tally {
 struct Slot {
     /// In order of arrival.
     votes: Vec<(ServerId, Hash, Seal)>,
+    /// Whether a quorum has been reported already.
     decided: bool,
 }
 
 impl Tally {
+    /// Remembers the vote if it is the member's highest, whether or not the vote will be counted.
     pub fn witness(&mut self, from: ServerId, vote: &Vote) {
         let known = self.highest.get(&(from, vote.phase));
         if known.is_none_or(|known| known.ballot.position < vote.ballot.position) {
@@ -48,7 +51,7 @@ impl Tally {
         [Phase::Prepare, Phase::Commit].into_iter().filter_map(of_phase).collect()
     }
 
-    /// A member's first vote stands.
+    /// Counts a vote, unless the member has already voted in this phase at this position.
     pub fn add(&mut self, from: ServerId, Vote { phase, ballot, seal }: Vote) {
         if ballot.position.height < self.floor {
             return;
@@ -62,7 +65,7 @@ impl Tally {
         }
     }
 
-    /// The vote that we have from this member at the same position, if it is for another head.
+    /// This member's earlier vote at the same position, if that vote is for another head.
     pub fn contradiction(&self, voter: ServerId, vote: &Vote) -> Option<(Hash, Seal)> {
         let votes = &self.slots.get(&round(vote.phase, vote.ballot.position))?.votes;
         let (_, head, seal) = votes.iter().find(|(by, head, _)| *by == voter && *head != vote.ballot.head)?;
@@ -89,7 +92,8 @@ impl Tally {
         slots.take_while(|((at, ..), _)| *at == height).map(|((_, view, phase), _)| (*view, *phase)).collect()
     }
 
-    /// Reports a quorum for `head`, whose hash is in `ballot`, once.
+    /// Returns a verified quorum for `head`, whose hash is in `ballot`, the first time that there is one. A vote with a
+    /// bad signature is dropped, and the remaining votes are tried again.
     pub fn quorum(
         &mut self,
         verifier: &Verifier,
@@ -122,7 +126,7 @@ impl Tally {
         }
     }
 
-    /// The highest head of this view that more than `faults` members voted for, so an honest one holds it.
+    /// The highest head of this view that more than `faults` members voted for, so that an honest member holds it.
     pub fn highest_seconded(&self, view: View, faults: usize) -> Option<(Height, Hash)> {
         self.slots.iter().rev().filter(|((_, of, _), _)| *of == view).find_map(|((height, ..), slot)| {
             let seconded =

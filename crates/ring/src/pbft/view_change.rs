@@ -46,7 +46,8 @@ impl Pbft {
         ctx.effects.events.push(Event::EnteredView(view));
     }
 
-    /// Does what a view change under way was waiting to do until the member could sign, or held more blocks.
+    /// Takes the next steps of a view change that is under way. They may have been waiting until the member could
+    /// sign, or until it held more blocks.
     pub fn continue_view_change(&mut self, ctx: &mut Ctx) {
         if !self.is_changing_view() || !self.may_vote(ctx) {
             return;
@@ -146,7 +147,8 @@ impl Pbft {
     /// Rule V3, for the other members. Returns whether the view has now begun.
     pub fn on_new_view(&mut self, ctx: &mut Ctx, from: ServerId, new_view: NewView) -> Result<bool, Invalid> {
         let NewView { view, changes, base } = new_view;
-        // Anyone can gather the statements, and could begin the view on a base that its leader lacks.
+        // Any member can gather the statements. If any member could send the NEW-VIEW, a liar could begin the view on a
+        // base that the leader lacks.
         if self.committee.leader(view).server != from {
             return Err(Invalid::Malformed("a new view from a member that does not lead it"));
         }
@@ -193,7 +195,7 @@ impl Pbft {
         self.prepare(ctx);
     }
 
-    /// A member's latest VIEW-CHANGE, which shows it whether its disk was rolled back.
+    /// The latest VIEW-CHANGE that we have from a member. After a restart, that member compares it with its log (rule R2).
     pub fn view_change_of(&self, member: ServerId) -> Option<ViewChange> {
         self.view_changes.statements.get(&member).map(|(signed, _)| signed.clone())
     }

@@ -21,8 +21,8 @@ use super::{Ctx, Event, PIPELINE_DEPTH, Pbft, QuorumCert, Record};
 use crate::blocks::Tip;
 
 impl Pbft {
-    /// PBFT's PRE-PREPARE. Returns whether the block is worth executing: it is the view's first proposal for its
-    /// height. A second proposal proves no lie, since a leader may have crashed before it synced the first.
+    /// PBFT's PRE-PREPARE, under rule B1. Returns whether the block is worth executing: it is the view's first proposal
+    /// for its height. A second proposal proves no lie, since a leader may have crashed before it synced the first.
     pub fn on_proposal(
         &mut self,
         ctx: &Ctx,
@@ -49,14 +49,15 @@ impl Pbft {
         *self.proposals.entry(proposal.height).or_insert(proposal.hash) == proposal.hash
     }
 
-    /// Whether this height could be in flight, going by the quorums that we know of. The lock counts too:
-    /// views that prepare and never commit each build on the last, any distance past the certificates.
+    /// Whether this height could be in flight, going by our newest certificate and our lock. The lock counts because a
+    /// series of views that prepare and never commit can build any distance past the last certificate.
     fn is_within_reach(&self, ctx: &Ctx, height: Height) -> bool {
         let locked = self.locked_at().map(|lock| lock.height).unwrap_or_default();
         height.0 <= ctx.certified.max(locked).0.saturating_add(2 * PIPELINE_DEPTH)
     }
 
-    /// The member has executed this block and its ancestors, and logged them with their content.
+    /// Casts and counts the votes that waited for this block. The member has now executed the block and its ancestors,
+    /// and logged them with their content.
     pub fn on_block_held(&mut self, ctx: &mut Ctx, block: Tip) {
         if self.lock.as_ref().is_some_and(|lock| self.is_higher_and_held(ctx, lock)) {
             self.held_lock.clone_from(&self.lock);
@@ -85,7 +86,8 @@ impl Pbft {
         proposals.map(|(&height, &hash)| Tip { height, hash }).find(|next| {
             ctx.chain.block(&next.hash).is_some_and(|block| {
                 let (stamp, clock) = (block.head.time, ctx.time);
-                // The batch may have been fetched, and a handover's view becomes the next epoch's first.
+                // The batch must name this view, because a handover's view becomes the next epoch's first. A fetched
+                // batch has not been checked for that yet. The test of the time is rule B3.
                 block.batch.view == self.view()
                     && stamp.since(clock).max(clock.since(stamp)) <= CLOCK_TOLERANCE
                     && ctx.chain.descends(next.hash, tip)
@@ -93,7 +95,7 @@ impl Pbft {
         })
     }
 
-    /// Nothing may extend a handover. So a view whose base is a handover votes for the base, however old it is.
+    /// Rule E2. Nothing may extend a handover, so a view whose base is a handover votes for the base, however old it is.
     fn prepare_handover_again(&mut self, ctx: &mut Ctx) {
         let Some(base) = self.state.tip else { return };
         let has_voted_in_view = self.state.prepared.is_some_and(|prepared| prepared.view >= self.view());

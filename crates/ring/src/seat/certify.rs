@@ -1,4 +1,4 @@
-//! Step 5. A certificate makes its head and every ancestor final, and the waiting clients are answered.
+//! Step 5, rule C3. A certificate makes its head and every ancestor final, and the waiting clients are answered.
 //!
 //! If the head is a handover, the next epoch begins.
 

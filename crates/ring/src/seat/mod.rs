@@ -177,7 +177,7 @@ impl Seat {
         }
     }
 
-    /// Tells a fresh read our lock, which is at or past every commit vote that we have cast.
+    /// Rule Q3. Tells a fresh read our lock, which is at or past every commit vote that we have cast.
     pub fn attest(&self, step: &mut Step, to: Peer, nonce: Hash) {
         self.vouch(
             step,

@@ -2,7 +2,7 @@
 //!
 //! - *Seat.* A server that is to join follows the ring as a guest, copies its data, and only then asks
 //!   for the handover: see `membership`.
-//! - *Fence.* A member stops voting in this epoch for good, and says so once that is synced. Whatever was
+//! - *Fence* (rule F1). A member stops voting in this epoch for good, and says so once that is synced. Whatever was
 //!   ever saved is then at or below the highest head that the fenced members have kept.
 //! - *Split.* A member asks the ring for it: see `split`.
 //! - *Recover.* The next epoch builds on the head that the administrators name.

@@ -1,4 +1,4 @@
-//! ⚠ A member of the catalog has a new key in each epoch, and erases the last.
+//! Rule E4: a member of the catalog has a new key in each epoch, and erases the last.
 
 use std::time::Duration;
 
