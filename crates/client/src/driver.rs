@@ -17,6 +17,10 @@ use tokio::sync::{Notify, oneshot, watch};
 use crate::Error;
 use crate::core::{Core, Done, Knowledge, Operation, Output, Session};
 
+/// A client that uses more servers than this dials a link for large content only when it has some to move. Each such
+/// link would seldom be used, and together they would double the client's open files.
+const MOST_WARM_FOR_BULK: usize = 128;
+
 pub(crate) struct Driver {
     state: Mutex<State>,
     links: Mutex<HashMap<(ServerId, Lane), Arc<Dialled>>>,
@@ -89,7 +93,9 @@ impl Driver {
                 link.warm();
                 dialled.insert(server);
             }
-            self.link(server, Lane::Bulk).inspect(|link| link.warm());
+            if servers.len() <= MOST_WARM_FOR_BULK {
+                self.link(server, Lane::Bulk).inspect(|link| link.warm());
+            }
         }
         let _ = self.settled.subscribe().wait_for(|settled| dialled.is_subset(settled)).await;
     }
