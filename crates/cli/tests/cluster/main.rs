@@ -1,6 +1,7 @@
 //! The `keel` binary, end to end: every server is a real process with its own sockets and folder.
 
 mod bad_input;
+mod balancing;
 mod command_model;
 mod commands;
 mod demo;

@@ -1,5 +1,7 @@
 //! Every block here is drafted as by a leader, then checked as by a member and replayed as by a secondary.
 
+mod balance_model;
+mod balancing;
 mod batches;
 mod calls;
 mod caps;

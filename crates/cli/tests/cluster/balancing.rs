@@ -1,0 +1,26 @@
+//! `keel admin balance`, against real servers under writes.
+
+use crate::harness::{Cluster, eventually, fails, succeeds};
+use crate::writers::Writers;
+
+#[test]
+fn a_signed_policy_replaces_a_dead_primary_once_it_is_resumed() {
+    let cluster = Cluster::start();
+    let keel = |words: &str| cluster.keel(&Vec::from_iter(words.split(' ')));
+    let status = || String::from_utf8(keel("status").output().unwrap().stdout).unwrap();
+    fails(&mut keel("admin balance pause"), 2, "there is no policy");
+    fails(&mut keel("admin balance set --period 0s --yes"), 2, "must be above 0");
+    succeeds(&mut keel("admin balance set --period 1s --replace-after 1s --yes"));
+    succeeds(&mut keel("admin balance pause"));
+    assert!(status().contains("balancing is paused"));
+
+    let mut writers = Writers::start(&cluster);
+    cluster.kill(&["bergen-primary"]);
+    writers.carry_on();
+    assert!(!succeeds(&mut keel("admin balance show")).contains("move from"));
+    succeeds(&mut keel("admin balance resume"));
+    eventually("the status shows a replacement", || {
+        status().lines().any(|line| line.contains("move from bergen-primary") && line.ends_with("done"))
+    });
+    writers.audit();
+}

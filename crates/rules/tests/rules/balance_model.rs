@@ -1,0 +1,362 @@
+//! The catalog's planner, driven for hours by a model of a cluster in which f members of the catalog lie.
+//!
+//! The model checks every decision against the policy's limits as it is made.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use keel_proof::balance::*;
+use keel_proof::catalog::{Announcement, Record};
+use keel_proof::*;
+use keel_rules::balance::{Balancer, Situation};
+
+use crate::ring::public;
+
+const SITES: u32 = 8;
+const LIMITS: Limits = Limits {
+    period_s: 10,
+    ring_updates_per_s: 2000,
+    ring_bytes: 1 << 40,
+    most_rings: 100,
+    at_once: 6,
+    rest_s: 300,
+    replace_after_s: Some(600),
+};
+
+struct Model {
+    directory: Directory,
+    policy: Policy,
+    balancer: Balancer,
+    now: Time,
+    committees: BTreeMap<RingId, Committee>,
+    rates: BTreeMap<RingId, u32>,
+    /// The members of the catalog that lie in their reports.
+    liars: BTreeSet<ServerId>,
+    dead: BTreeSet<ServerId>,
+    /// One honest member of the catalog cannot reach these.
+    cut_off_from_one: BTreeSet<ServerId>,
+    full: BTreeSet<ServerId>,
+    /// These never take a seat that they are given.
+    unwilling: BTreeSet<ServerId>,
+    /// Whether all of a ring's updates go to one file, so that a split shares out none.
+    has_hot_file: bool,
+    open: BTreeMap<RingId, Decision>,
+    decided: Vec<Decision>,
+    last_moved: BTreeMap<(RingId, SiteId), Time>,
+    draws: u64,
+}
+
+impl Model {
+    /// The sites are on a line. Server n is at site n % 8, and in group n / 8.
+    fn new(groups: u32, seed: u64) -> Self {
+        let site = |id: u16| Site {
+            id: SiteId(id),
+            name: id.to_string(),
+            round_trips_ms: (id + 1..SITES as u16).map(|other| (SiteId(other), 10 * (other - id))).collect(),
+        };
+        let server = |id: u32| Server {
+            id: ServerId(id),
+            name: id.to_string(),
+            site: SiteId((id % SITES) as u16),
+            role: Role::Primary,
+            address: String::new(),
+            identity: public(1000 + id),
+        };
+        let voting = |id| (ServerId(id), VotingKeys { rings: public(2000 + id), catalog: public(3000 + id) });
+        let layout = Layout {
+            name: "model".into(),
+            time: Time(0),
+            administrators: Administrators { keys: [public(0)].into(), threshold: 1 },
+            sites: (0..SITES as u16).map(site).collect(),
+            servers: (0..SITES * groups).map(server).collect(),
+            voting: (0..SITES * groups).map(voting).collect(),
+        };
+        let directory = Directory::new(layout.found().unwrap()).unwrap();
+        let committees = BTreeMap::from_iter(directory.rings.iter().map(|(id, it)| (*id, (**it).clone())));
+        let catalog = committees[&RingId::CATALOG].clone();
+        Self {
+            liars: catalog.servers().skip(seed as usize % 5).take(catalog.faults()).collect(),
+            policy: Policy { catalog, paused: false, limits: LIMITS, except: BTreeSet::new() },
+            balancer: Balancer::default(),
+            now: Time(1 << 50),
+            rates: BTreeMap::new(),
+            dead: BTreeSet::new(),
+            cut_off_from_one: BTreeSet::new(),
+            full: BTreeSet::new(),
+            unwilling: BTreeSet::new(),
+            has_hot_file: false,
+            open: BTreeMap::new(),
+            decided: Vec::new(),
+            last_moved: BTreeMap::new(),
+            draws: seed << 32,
+            directory,
+            committees,
+        }
+    }
+
+    fn draw(&mut self, below: u32) -> u32 {
+        self.draws += 1;
+        u32::from_le_bytes(Hash::of("draw", &self.draws).0[..4].try_into().unwrap()) % below
+    }
+
+    /// The first group's ring with f = 2 whose home is this site.
+    fn ring_at(&self, home: u16) -> RingId {
+        self.directory.rings_for(SiteId(home), 2)[0]
+    }
+
+    fn run(&mut self, minutes: u32) {
+        for _ in 0..minutes * 60 / LIMITS.period_s {
+            self.now = self.now + LIMITS.period();
+            self.carry_out();
+            let catalog = self.committees[&RingId::CATALOG].clone();
+            let reporters = Vec::from_iter(catalog.servers().filter(|it| !self.dead.contains(it)));
+            let first_honest = reporters.iter().find(|it| !self.liars.contains(it)).copied();
+            let reports =
+                reporters.iter().map(|it| (self.now, self.report_of(*it, Some(*it) == first_honest)));
+            let reports = Vec::from_iter(reports);
+            let situation = Situation {
+                directory: &self.directory,
+                catalog: &catalog,
+                policy: &self.policy,
+                now: self.now,
+            };
+            for decision in self.balancer.step(situation, &reports) {
+                self.open.remove(&decision.change.ring());
+                if decision.status == Status::Open {
+                    self.open.insert(decision.change.ring(), decision.clone());
+                    self.check(&decision);
+                    self.decided.push(decision);
+                }
+            }
+        }
+    }
+
+    /// Honest measurements differ by up to a twentieth. In each period the liars tell one of three stories.
+    fn report_of(&mut self, member: ServerId, has_broken_link: bool) -> Observation {
+        let (noise, story) = (975 + self.draw(50), self.now.0 / 10_000_000 % 3);
+        let is_liar = self.liars.contains(&member);
+        let measure = |(id, committee): (&RingId, &Committee)| {
+            let load = match story {
+                _ if !is_liar => {
+                    Load { updates_per_s: self.rates.get(id).unwrap_or(&0) * noise / 1000, bytes: 0 }
+                }
+                0 => Load::default(),
+                1 => Load { updates_per_s: u32::MAX, bytes: u64::MAX },
+                _ => Load { updates_per_s: 1500 * u32::from(committee.member(member).is_ok()), bytes: 0 },
+            };
+            (*id, Measurement { epoch: committee.epoch, load })
+        };
+        let is_silent = |server: &ServerId| match is_liar {
+            true => !self.liars.contains(server) && !self.dead.contains(server),
+            false => self.dead.contains(server) || has_broken_link && self.cut_off_from_one.contains(server),
+        };
+        let (silent, heard): (BTreeSet<_>, _) = self.directory.servers.keys().copied().partition(is_silent);
+        let free = |server| (server, if self.full.contains(&server) && !is_liar { 0 } else { 1 << 50 });
+        let rings = self.committees.iter().map(measure).collect();
+        Observation { rings, free_bytes: heard.into_iter().map(free).collect(), silent }
+    }
+
+    fn check(&self, decision: &Decision) {
+        let is_repair = |it: &Decision| it.reason == Reason::DeadServer;
+        let alike = self
+            .open
+            .values()
+            .filter(|it| (it.reason, is_repair(it)) == (decision.reason, is_repair(decision)));
+        assert!(alike.count() <= LIMITS.at_once as usize && !self.policy.paused, "{decision:?}");
+        let Change::Seat(seating) = &decision.change else { return };
+        let committee = &self.committees[&seating.ring];
+        let sites = BTreeSet::from_iter(seating.to.iter().map(|sitter| sitter.site));
+        assert_eq!((seating.to.len(), sites.len()), (committee.members.len(), committee.members.len()));
+        assert!((1..=committee.faults()).contains(&seating.leavers().count()), "{decision:?}");
+        for leaver in committee.members.iter().filter(|it| seating.leavers().any(|id| id == it.server)) {
+            assert_eq!(self.dead.contains(&leaver.server), is_repair(decision), "{decision:?}");
+            let has_rested = self
+                .last_moved
+                .get(&(seating.ring, leaver.site))
+                .is_none_or(|at| *at + LIMITS.rest() <= self.now);
+            assert!(is_repair(decision) || sites.contains(&leaver.site) && has_rested, "{decision:?}");
+        }
+        for unfit in [&self.policy.except, &self.full, &self.dead] {
+            assert!(seating.joiners().all(|joiner| !unfit.contains(&joiner.server)), "{decision:?}");
+        }
+    }
+
+    fn carry_out(&mut self) {
+        for (ring, decision) in self.open.clone() {
+            let current = self.committees[&ring].clone();
+            match decision.change {
+                _ if self.draw(2) == 0 => {}
+                Change::Split(split) if split.applies_to(&current, self.now) => self.split(&current),
+                Change::Seat(seating)
+                    if seating.applies_to(&current, self.now)
+                        && seating.joiners().all(|it| !self.unwilling.contains(&it.server)) =>
+                {
+                    self.last_moved.extend(seating.joiners().map(|joiner| ((ring, joiner.site), self.now)));
+                    let members = seating.to.iter().map(|it| it.voting_with(it.identity)).collect();
+                    self.announce(Committee { members, ..current.successor(View(0)) });
+                }
+                _ => {}
+            }
+        }
+    }
+
+    fn split(&mut self, current: &Committee) {
+        let at = Key::new(ProjectId(current.range.start.project.0.midpoint(current.range.end.project.0)), "");
+        let ([lower, upper], rate) = (current.halves(&at, View(0)).unwrap(), self.rates[&current.ring]);
+        let given = if self.has_hot_file { 0 } else { rate / 2 };
+        self.rates.extend([(lower.ring, rate - given), (upper.ring, given)]);
+        [lower, upper].into_iter().for_each(|half| self.announce(half));
+    }
+
+    fn announce(&mut self, committee: Committee) {
+        self.committees.insert(committee.ring, committee.clone());
+        if committee.ring != RingId::CATALOG {
+            self.directory.amend(Record::Announcement(Announcement { committee, cuts: Vec::new() }));
+        }
+    }
+
+    fn updates_at(&self, server: ServerId) -> u32 {
+        let rings = self.committees.values().filter(|committee| committee.member(server).is_ok());
+        rings.filter_map(|committee| self.rates.get(&committee.ring)).sum()
+    }
+
+    fn seats_of(&self, server: ServerId) -> usize {
+        self.committees.values().filter(|committee| committee.member(server).is_ok()).count()
+    }
+
+    fn offers_to(&self, server: ServerId) -> usize {
+        let offers = |it: &&Decision| matches!(&it.change, Change::Seat(it) if it.joiners().any(|it| it.server == server));
+        self.decided.iter().filter(offers).count()
+    }
+
+    /// A server of the first group that sits in the catalog and does not lie.
+    fn honest_member(&self) -> ServerId {
+        self.policy.catalog.servers().filter(|it| !self.liars.contains(it)).last().unwrap()
+    }
+}
+
+#[test]
+fn uneven_load_is_evened_out_and_then_nothing_moves() {
+    for seed in 0..6 {
+        let mut model = Model::new(4, seed);
+        for home in 0..SITES as u16 {
+            for (group, ring) in model.directory.rings_for(SiteId(home), 2).into_iter().enumerate() {
+                let rate = model.draw(if group == 0 { 3000 } else { 600 });
+                model.rates.insert(ring, rate);
+            }
+        }
+        model.run(30);
+        // Site 3 has a seat in every ring with f = 2.
+        let busiest = (0..4).map(|group| model.updates_at(ServerId(8 * group + 3))).max().unwrap();
+        let even = model.rates.values().sum::<u32>() / 4;
+        assert!(busiest <= even + even / 5, "seed {seed}: {busiest} against {even}");
+        let decided = model.decided.len();
+        model.run(30);
+        assert_eq!(model.decided[decided..], [], "seed {seed}");
+    }
+}
+
+#[test]
+fn one_hot_ring_spreads_over_every_group_in_minutes() {
+    let mut model = Model::new(4, 0);
+    model.rates.insert(model.ring_at(3), 14_000);
+    model.run(8);
+    assert_eq!(model.directory.servers.keys().map(|server| model.updates_at(*server)).max(), Some(3500));
+}
+
+#[test]
+fn liars_in_the_catalog_start_no_move_even_with_an_honest_member_that_has_a_broken_link() {
+    for seed in 0..5 {
+        let mut model = Model::new(2, seed);
+        model.rates = model.directory.rings.keys().map(|ring| (*ring, 500)).collect();
+        model.rates.remove(&RingId::CATALOG);
+        model.cut_off_from_one.insert(model.honest_member());
+        model.run(30);
+        assert_eq!(model.decided, []);
+    }
+}
+
+#[test]
+fn a_dead_server_is_replaced_at_its_site_and_not_before_the_delay() {
+    let mut model = Model::new(2, 0);
+    // Five honest members of the catalog must be left to outvote the liars.
+    let victim = ServerId(8 + 3);
+    for _ in 0..2 {
+        model.dead = [victim].into();
+        model.run(9);
+        model.dead.clear();
+        model.run(1);
+    }
+    assert_eq!(model.decided, []);
+    let seats = model.seats_of(victim) + model.seats_of(ServerId(3));
+    model.dead = [victim].into();
+    model.run(20);
+    assert_eq!((model.seats_of(victim), model.seats_of(ServerId(3))), (0, seats));
+}
+
+#[test]
+fn the_seats_of_a_destroyed_site_go_to_other_sites_but_not_to_excepted_or_full_servers() {
+    let mut model = Model::new(3, 0);
+    model.dead = [3, 11, 19].map(ServerId).into();
+    model.liars = [model.liars.iter().copied().find(|it| !model.dead.contains(it)).unwrap()].into();
+    (model.policy.except, model.full) = ([0, 7].map(ServerId).into(), [8, 15].map(ServerId).into());
+    model.run(40);
+    assert!(model.dead.iter().all(|server| model.seats_of(*server) == 0));
+}
+
+#[test]
+fn a_server_that_refuses_its_seats_is_offered_ever_fewer_and_holds_up_no_other() {
+    let mut model = Model::new(3, 0);
+    let liar = ServerId(8 + 3);
+    model.rates = (0..8).map(|home| (model.ring_at(home), 1500)).collect();
+    model.unwilling.insert(liar);
+    model.run(240);
+    assert!(model.offers_to(liar) <= 14, "{}", model.offers_to(liar));
+    assert!(model.updates_at(ServerId(3)) <= 7500 && model.updates_at(ServerId(4)) <= 6000);
+}
+
+#[test]
+fn a_server_that_plays_dead_in_turns_cannot_keep_seats_moving() {
+    let mut model = Model::new(2, 0);
+    let liar = ServerId(8 + 3);
+    model.rates = (0..8).map(|home| (model.ring_at(home), 1500)).collect();
+    let mut offers = Vec::new();
+    for _ in 0..8 {
+        model.dead.clear();
+        model.run(12);
+        model.dead.insert(liar);
+        model.run(15);
+        offers.push(model.offers_to(liar));
+    }
+    assert!(offers[0] > 0 && offers[3] == offers[7], "{offers:?}");
+}
+
+#[test]
+fn one_hot_file_causes_ever_fewer_splits() {
+    let mut model = Model::new(2, 0);
+    model.rates.insert(model.ring_at(3), 5000);
+    model.has_hot_file = true;
+    model.run(120);
+    assert!((2..=10).contains(&(model.committees.len() - model.directory.rings.len())));
+}
+
+#[test]
+fn no_ring_splits_beyond_the_most_that_the_policy_allows() {
+    let mut model = Model::new(2, 0);
+    model.policy.limits.most_rings = model.committees.len() as u32 + 3;
+    model.rates = (0..8).map(|home| (model.ring_at(home), 100_000)).collect();
+    model.run(20);
+    assert_eq!(model.committees.len() as u32, model.policy.limits.most_rings);
+}
+
+#[test]
+fn nothing_is_decided_during_a_pause() {
+    let mut model = Model::new(2, 0);
+    model.policy.paused = true;
+    model.rates.insert(model.ring_at(3), 14_000);
+    model.dead.insert(ServerId(11));
+    model.run(20);
+    assert_eq!(model.decided, []);
+    model.policy.paused = false;
+    model.run(1);
+    assert_ne!(model.decided, []);
+}

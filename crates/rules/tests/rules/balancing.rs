@@ -1,0 +1,189 @@
+//! Who may report to the catalog, and which of its decisions a ring obeys. The planner is in `balance_model`.
+
+use std::time::Duration;
+
+use keel_proof::balance::*;
+use keel_proof::catalog::{Record, decision_key, policy_order_key};
+use keel_proof::*;
+
+use crate::ring::*;
+
+const RING: RingId = RingId(1);
+/// A second primary at site 3, which has no seat at first.
+const SPARE: u32 = 9;
+
+/// The catalog, with its members and the spare listed, and a policy that replaces a server after one second.
+fn catalog() -> Ring {
+    let mut catalog = Ring::catalog();
+    let server = |n: u32| {
+        let (id, site, identity) = (ServerId(n), SiteId(n.min(3) as u16), public(IDENTITY + n));
+        (
+            0,
+            Record::Server(Server {
+                id,
+                name: n.to_string(),
+                site,
+                role: Role::Primary,
+                address: String::new(),
+                identity,
+            }),
+        )
+    };
+    assert_eq!(catalog.publish(&[0, 1, 2, 3, SPARE].map(server)), DONE);
+    assert_eq!(catalog.publish(&[(0, Record::Policy(policy(&catalog)))]), DONE);
+    catalog
+}
+
+fn policy(catalog: &Ring) -> Policy {
+    let limits = Limits { period_s: 1, rest_s: 1, replace_after_s: Some(1), ..Limits::default() };
+    Policy { catalog: (*catalog.rules.committee).clone(), paused: false, limits, except: Default::default() }
+}
+
+fn observation(ring: &Ring, updates_per_s: u32, silent: Option<u32>) -> Op {
+    let measurement =
+        Measurement { epoch: ring.rules.committee.epoch, load: Load { updates_per_s, bytes: 0 } };
+    let heard = [0, 1, 2, 3, SPARE].into_iter().filter(|it| Some(*it) != silent);
+    Op::Observe(Box::new(Observation {
+        rings: [(RING, measurement)].into(),
+        free_bytes: heard.map(|it| (ServerId(it), 1 << 40)).collect(),
+        silent: silent.map(ServerId).into_iter().collect(),
+    }))
+}
+
+impl Ring {
+    fn observe(&mut self, author: u32, op: &Op) -> Outcome {
+        self.run(author, self.rules.committee.range.start.clone(), op.clone())
+    }
+
+    /// Three members of the catalog report this, once a second.
+    fn agree_on(&mut self, op: &Op, seconds: u32) {
+        for _ in 0..seconds {
+            self.wait(Duration::from_secs(1));
+            (0..3).for_each(|member| assert_eq!(self.observe(IDENTITY + member, op), DONE));
+        }
+    }
+
+    fn record_at(&self, key: &Key) -> Option<Record> {
+        Record::from_metadata(&self.tip.state.latest(key).unwrap()?.metadata)
+    }
+
+    fn decided(&self) -> Mandate {
+        let Some(Record::PolicyOrder(order)) = self.record_at(&policy_order_key()) else {
+            panic!("no policy")
+        };
+        let Some(Record::Decision(decision)) = self.record_at(&decision_key(RING)) else {
+            panic!("no decision")
+        };
+        let answer = self.fact(&Record::Decision(decision.clone())).answer;
+        let decision = Some(Box::new(DecisionProof { command: decision.change.into_command(), answer }));
+        let charter = self.rules.directory.founding.charter();
+        Mandate { decision, ..Mandate::new(charter, Vec::new(), borsh::from_slice(&order).unwrap()) }
+    }
+
+    fn join_under(&mut self, mandate: &Mandate, joiner: u32) -> Outcome {
+        let (mandate, epoch) = (Box::new(mandate.clone()), self.rules.committee.epoch);
+        let voting = offer(50 + joiner, IDENTITY + joiner);
+        self.run(IDENTITY + joiner, file(""), Op::Join { mandate, epoch, voting })
+    }
+}
+
+#[test]
+fn only_applied_updates_of_files_count_as_load() {
+    let mut ring = Ring::with_project();
+    assert_eq!(ring.run(IDENTITY, file("a"), save(Condition::Always, b"")), DENIED);
+    assert_eq!(ring.run(IDENTITY, file(""), Op::Appoint(Vec::new())), DONE);
+    assert_eq!(ring.tip.head.updates, 0);
+    assert_eq!(ring.run(OWNER, file("a"), save(Condition::Always, b"")), saved(1));
+    assert_eq!(ring.tip.head.updates, 1);
+}
+
+#[test]
+fn only_members_of_the_catalog_report_and_at_most_twice_a_period() {
+    let (mut catalog, mut ring) = (catalog(), Ring::with_project());
+    let op = observation(&ring, 0, None);
+    assert_eq!(Ring::catalog().observe(IDENTITY, &op), OUTDATED, "there is no policy");
+    assert_eq!(ring.observe(IDENTITY, &op), INVALID);
+    assert_eq!(catalog.observe(IDENTITY + SPARE, &op), DENIED);
+    assert_eq!([(); 2].map(|()| catalog.observe(IDENTITY, &op)), [DONE, OUTDATED]);
+}
+
+#[test]
+fn nobody_publishes_a_decision_or_a_policy_with_senseless_limits() {
+    let mut catalog = catalog();
+    let change =
+        Change::Split(Split { ring: RING, range: KeyRange::born_in(RING), at: None, expires: Time(0) });
+    let decision = Decision {
+        change,
+        reason: Reason::TooBusy,
+        load: Load::default(),
+        time: Time(0),
+        status: Status::Open,
+    };
+    assert_eq!(catalog.publish(&[(0, Record::Decision(decision))]), INVALID);
+    let senseless = Policy { limits: Limits { ring_bytes: 0, ..Limits::default() }, ..policy(&catalog) };
+    assert_eq!(catalog.publish(&[(1, Record::Policy(senseless))]), INVALID);
+}
+
+#[test]
+fn a_ring_splits_as_the_catalog_decided_and_clients_can_check_that() {
+    let (mut catalog, mut ring) = (catalog(), Ring::with_project());
+    for path in ["a", "z"] {
+        ring.run(OWNER, file(path), save(Condition::Always, b""));
+    }
+    catalog.agree_on(&observation(&ring, 5000, None), 1);
+    let mandate = catalog.decided();
+    let policy_alone = Mandate { decision: None, ..mandate.clone() };
+    assert_eq!(ring.run(IDENTITY, file(""), Op::Split(Box::new(policy_alone))), INVALID);
+    assert_eq!(ring.run(IDENTITY, file(""), Op::Split(Box::new(mandate))), DONE);
+    let mut lineage = ring.rules.directory.lineage(RING).unwrap();
+    lineage.extend(&Verifier::default(), &ring.successions).unwrap();
+    assert_eq!(lineage.offshoots(Epoch(0)).count(), 1);
+}
+
+#[test]
+fn a_ring_obeys_only_the_very_command_that_the_catalog_decided_under_a_signed_policy() {
+    let (mut catalog, mut ring) = (catalog(), Ring::with_project());
+    catalog.agree_on(&observation(&ring, 0, Some(3)), 2);
+    let mandate = catalog.decided();
+
+    let mut altered = mandate.clone();
+    let Command::Seat(seating) = &mut altered.decision.as_mut().unwrap().command else {
+        panic!("not a move")
+    };
+    seating.to[3].identity = public(IDENTITY + 8);
+    assert_eq!(ring.join_under(&altered, 8), DENIED);
+    let mut unsigned = mandate.clone();
+    unsigned.order.signatures.truncate(1);
+    assert_eq!(ring.join_under(&unsigned, SPARE), DENIED);
+
+    assert_eq!(ring.join_under(&mandate, SPARE), DONE);
+    assert_eq!(ring.rules.committee.members[3].server, ServerId(SPARE));
+}
+
+#[test]
+fn a_decision_cannot_be_shown_again_after_the_seat_has_moved_back() {
+    let (mut catalog, mut ring) = (catalog(), Ring::with_project());
+    let mut mandates = Vec::new();
+    for (leaver, joiner) in [(3, SPARE), (SPARE, 3)] {
+        catalog.agree_on(&observation(&ring, 0, Some(leaver)), 3);
+        mandates.push(catalog.decided());
+        assert_eq!(ring.join_under(mandates.last().unwrap(), joiner), DONE);
+        assert_eq!(
+            catalog.observe(GUEST, &Op::Announce { ring: RING, successions: ring.successions.clone() }),
+            DONE
+        );
+    }
+    assert_eq!(ring.join_under(&mandates[0], SPARE), OUTDATED);
+}
+
+#[test]
+fn a_ring_obeys_no_decision_from_an_epoch_of_the_catalog_that_it_knows_to_have_ended() {
+    let (mut catalog, mut ring) = (catalog(), Ring::with_project());
+    catalog.agree_on(&observation(&ring, 0, Some(3)), 2);
+    let early = catalog.decided();
+    assert_eq!(catalog.rekey(70), DONE);
+    assert_eq!(ring.run(GUEST, file(""), Op::FollowCatalog(catalog.successions.clone())), DONE);
+    assert_eq!(ring.join_under(&early, SPARE), OUTDATED);
+    catalog.agree_on(&observation(&ring, 0, Some(3)), 1);
+    assert_eq!(ring.join_under(&catalog.decided(), SPARE), DONE);
+}
