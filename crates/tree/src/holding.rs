@@ -8,10 +8,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use keel_machine::{Action, Event, Instant, Link, Part, Peer, RareEvent, Snapshot, Ticket};
+use keel_proof::content::CHUNK_BYTES;
 use keel_proof::{Attestation, Block, Epoch, Hash, Lineage, RingId, Role, ServerId};
 use keel_rules::{ENTRY_WEIGHT, Error, weight};
+use keel_wire::Tag;
 use keel_wire::admin::HeldRing;
-use keel_wire::reply::Declined;
+use keel_wire::reply::{Declined, Reply};
 use keel_wire::tree::{Purpose, Push, Read, ToHolder};
 
 use crate::chain::{Chain, Pushed, progress};
@@ -163,6 +165,7 @@ impl Holding {
 /// What readers ask.
 impl Holding {
     pub fn on_read(&mut self, turn: &mut Turn, link: Link, read: Box<Read>) {
+        self.count_read(turn, link, read.tag, 0);
         match (self.admit(turn, read.epoch), &self.chain) {
             (None, Some(chain)) => self.reads.on_read(turn, &chain.snapshot, link, read),
             (why, _) => turn.decline(link, read.tag, why.unwrap_or(Declined::Behind(None))),
@@ -170,15 +173,21 @@ impl Holding {
     }
 
     pub fn on_chunk_read(&mut self, turn: &mut Turn, link: Link, read: ChunkRead) {
+        self.count_read(turn, link, read.tag, read.span.end.saturating_sub(read.span.start).min(CHUNK_BYTES));
         match (self.admit(turn, Epoch(0)), &self.chain) {
             (None, Some(chain)) => self.reads.on_chunk_read(turn, &chain.snapshot, link, read),
             (why, _) => turn.decline(link, read.tag, why.unwrap_or(Declined::Behind(None))),
         }
     }
 
-    /// Counts a read, and says why it cannot be served, if it cannot.
-    fn admit(&mut self, turn: &Turn, known: Epoch) -> Option<Declined> {
-        self.demand.count_read(turn.now.instant);
+    fn count_read(&mut self, turn: &mut Turn, link: Link, tag: Tag, bytes: u64) {
+        if self.demand.count_read(turn.now.instant, bytes) && turn.place.shares_reads_of(turn.ring) {
+            turn.reply(link, tag, Reply::Crowded(turn.ring));
+        }
+    }
+
+    /// Why a read cannot be served, if it cannot.
+    fn admit(&self, turn: &Turn, known: Epoch) -> Option<Declined> {
         if !may_follow(turn.place, turn.ring) && !turn.place.sits_in(self.lineage.committee()) {
             return Some(Declined::NotHere(self.lineage.since(known).to_vec()));
         }

@@ -42,6 +42,11 @@ impl Place {
         ring == RingId::CATALOG || self.placement().followers(ring).contains(&self.context.me)
     }
 
+    /// Whether another secondary at this site could take some of the ring's reads. Those of the catalog are spread already.
+    pub fn shares_reads_of(&self, ring: RingId) -> bool {
+        self.role == Role::Secondary && ring != RingId::CATALOG && self.placement().ranked(ring).len() > 1
+    }
+
     pub fn site_of(&self, server: ServerId) -> Option<SiteId> {
         self.context.directory.servers.get(&server).map(|server| server.site)
     }

@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use keel_proof::content::Slice;
 use keel_proof::{
-    Answer, Certificate, Epoch, Freshness, Hash, Head, Proof, Receipt, Seal, Succession, Time, View,
+    Answer, Certificate, Epoch, Freshness, Hash, Head, Proof, Receipt, RingId, Seal, Succession, Time, View,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -44,6 +44,8 @@ pub enum Reply {
         proof: Proof,
         slice: Option<Slice>,
     },
+    /// Advice from a secondary, ahead of its reply to a read: the reader should spread its reads of this ring.
+    Crowded(RingId),
 }
 
 /// One server's word for why it gives no answer. It is never an outcome.

@@ -232,6 +232,11 @@ impl Knowledge {
         &self.verifier
     }
 
+    /// Fresh reads are not spread, since they gain by sharing one secondary's rounds.
+    pub(crate) fn on_crowded(&mut self, now: Instant, ring: RingId, server: ServerId) {
+        self.routes.entry((ring, false)).and_modify(|route| route.on_crowded(now, server));
+    }
+
     pub(crate) fn route(&mut self, ring: RingId, fresh: bool) -> (&mut Route, &Servers) {
         let (directory, rings) = (&self.directory, &self.rings);
         let plan = || Route::plan(directory, self.site, rings[&ring].committee(), fresh, self.entropy);

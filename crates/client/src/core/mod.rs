@@ -18,6 +18,7 @@ mod reroute;
 mod route;
 mod search;
 mod session;
+mod spread;
 mod tally;
 mod update;
 
@@ -288,6 +289,9 @@ impl Core {
     }
 
     pub fn receive(&mut self, now: Now, from: ServerId, tag: Tag, reply: Reply, out: &mut Vec<Output>) {
+        if let Reply::Crowded(ring) = reply {
+            return self.knowledge.on_crowded(now.instant, ring, from);
+        }
         self.knowledge.servers.hedges.heard(from);
         if tag == INTRODUCTION {
             return self.introductions.hear(now.instant, from, &reply);

@@ -9,7 +9,7 @@ use std::time::Duration;
 use keel_proof::content::Slice;
 use keel_proof::limits::OUTCOME_RETENTION;
 use keel_proof::map::Node;
-use keel_proof::{Answer, Blob, Epoch, Found, Freshness, Hash, Invalid, Key, Query};
+use keel_proof::{Answer, Blob, Epoch, Found, Freshness, Hash, Invalid, Key, PublicKey, Query};
 use keel_proof::{Proof, RingId, ServerId, Time, Version};
 use keel_wire::Message;
 use keel_wire::reply::{Declined, Reply};
@@ -142,6 +142,10 @@ impl Read {
 }
 
 impl Question for Read {
+    fn user(&self) -> PublicKey {
+        self.session.user()
+    }
+
     fn message(&self, turn: &Turn, patience: Duration) -> Message {
         Message::Tree(ToTree::Read(Box::new(tree::Read {
             tag: turn.tag,

@@ -1,7 +1,7 @@
 //! Whom to ask for a ring's data, in what order, and how long to wait for each.
 //!
 //! The order is fixed by the layout, so that a site's readers meet at the same caches. A server in poor
-//! [`Standing`] is passed over.
+//! [`Standing`] is passed over. The reads of a ring that crowds its first secondary are [`Spread`] over several.
 //!
 //! The site's member stands in for followers that fail, but only for a moment. Then the reads go to a spare
 //! secondary, which begins to follow the ring because of them.
@@ -15,10 +15,11 @@
 use std::time::Duration;
 
 use keel_machine::{Instant, Standing};
-use keel_proof::{Committee, Directory, Hash, Placement, RingId, ServerId, SiteId};
+use keel_proof::{Committee, Directory, Hash, Placement, PublicKey, RingId, ServerId, SiteId};
 
 use super::knowledge::Servers;
 use super::lateness::Slack;
+use super::spread::Spread;
 
 /// A spare has to copy the ring, which a restart or a slow moment of the followers is not worth.
 const DESERTION: Duration = Duration::from_secs(2);
@@ -32,6 +33,7 @@ pub(crate) struct Route {
     slack: Slack,
     /// Since when no follower at the reader's site has been fit to ask.
     deserted_since: Option<Instant>,
+    spread: Spread,
 }
 
 struct Stop {
@@ -58,6 +60,7 @@ pub(crate) struct Urgency {
     pub late: usize,
     /// Whether it is of a large chunk, which takes seconds to show that a server is of no use.
     pub is_bulk: bool,
+    pub user: PublicKey,
 }
 
 /// The next server to ask, and what its answer may take.
@@ -81,8 +84,15 @@ impl Route {
         let skip = if spreads { Hash::of("keel/client/route", &entropy).0[0].into() } else { 0 };
         let mut sites: Vec<SiteId> = directory.sites.keys().copied().collect();
         sites.sort_by_key(|site| (*site != from, directory.delay(from, *site)));
-        let mut route =
-            Self { stops: Vec::new(), local: 0, slack: Slack::for_reads(fresh), deserted_since: None };
+        let spread =
+            Spread::over(if spreads { &[] } else { directory.placement(from).ranked(committee.ring) });
+        let mut route = Self {
+            stops: Vec::new(),
+            local: 0,
+            slack: Slack::for_reads(fresh),
+            deserted_since: None,
+            spread,
+        };
         for site in sites {
             let mut to_members: Vec<_> =
                 committee.members.iter().map(|member| 2 * directory.delay(site, member.site)).collect();
@@ -142,9 +152,13 @@ impl Route {
             });
         let (rank, best) = open.clone().min()?;
         let is = |duty, index: usize| index < self.local && self.stops[index].duty == duty;
-        let spare = open.filter(|_| deserted && is(Duty::Member, best));
+        let spare = open.clone().filter(|_| deserted && is(Duty::Member, best));
         let index = spare.filter(|(its_rank, index)| *its_rank <= rank && is(Duty::Spare, *index)).min();
-        let stop = &mut self.stops[index.map_or(best, |(_, index)| index)];
+        let own = self.spread.choice_of(now, &urgency.user);
+        let own = open
+            .clone()
+            .find(|(its_rank, index)| *its_rank <= rank && Some(self.stops[*index].server) == own);
+        let stop = &mut self.stops[own.or(index).map_or(best, |(_, index)| index)];
         stop.standing.asked(now);
         Some(Choice {
             server: stop.server,
@@ -154,7 +168,16 @@ impl Route {
         })
     }
 
-    fn suits(&self, index: usize, Urgency { late, is_bulk }: Urgency) -> bool {
+    pub fn on_crowded(&mut self, now: Instant, server: ServerId) {
+        if let Some(next) = self.spread.on_crowded(now, server).filter(|next| !self.is_local(*next)) {
+            let Stop { least, fetch, .. } = self.stops[0];
+            let stop = Stop { server: next, duty: Duty::Spare, least, fetch, standing: Standing::default() };
+            self.stops.insert(self.local, stop);
+            self.local += 1;
+        }
+    }
+
+    fn suits(&self, index: usize, Urgency { late, is_bulk, .. }: Urgency) -> bool {
         let (stop, is_local) = (&self.stops[index], index < self.local);
         stop.duty == Duty::Member
             || match late {

@@ -16,7 +16,7 @@
 use std::time::Duration;
 
 use keel_machine::{HedgeTimer, Instant};
-use keel_proof::{RingId, ServerId};
+use keel_proof::{PublicKey, RingId, ServerId};
 use keel_wire::Message;
 use keel_wire::reply::{Declined, Reply};
 
@@ -41,6 +41,8 @@ const LONGEST_RETRY_PAUSE: Duration = Duration::from_secs(2);
 
 /// What any one server can answer, since the answer proves itself.
 pub(crate) trait Question: Send {
+    fn user(&self) -> PublicKey;
+
     /// `patience` is how long the message is worth keeping in a server's queue.
     fn message(&self, turn: &Turn, patience: Duration) -> Message;
 
@@ -168,7 +170,8 @@ impl<Q: Question> Search<Q> {
             turn.knowledge.route(debt.ring, debt.fresh).0.missed(now, debt.server);
         }
         let (route, servers) = turn.knowledge.route(self.ring, self.fresh);
-        let urgency = Urgency { late: self.late.len(), is_bulk: !self.allowance.is_zero() };
+        let urgency =
+            Urgency { late: self.late.len(), is_bulk: !self.allowance.is_zero(), user: self.question.user() };
         let Some(choice) = route.choose(now, servers, urgency, |server| self.asked_at(server).is_some())
         else {
             self.asked.clear();

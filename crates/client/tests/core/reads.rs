@@ -453,3 +453,26 @@ fn a_recovery_that_dropped_what_the_user_saw_is_reported_every_time() {
     }
     unharmed.read_from(&later, &ring, b"two");
 }
+
+#[test]
+fn users_spread_over_the_sites_secondaries_while_one_says_that_it_is_crowded() {
+    let (ring, _, two, mut stage) = two_versions();
+    let asked_by_many = |stage: &mut Stage| {
+        let ask = |user| {
+            stage.session = Stage::new(&ring, HOME, secret("reader", user)).session;
+            let (server, read) = stage.read(&ring, Recency::NEVER_BACKWARD);
+            stage.reply(server, honest(&two, &read, b"two"));
+            (server, read.ring)
+        };
+        Vec::from_iter(BTreeSet::from_iter((0..16).map(ask)))
+    };
+    let [(first, id)] = asked_by_many(&mut stage)[..] else { panic!("the reads are spread already") };
+    stage.reply(ServerId(first.0 + 10), Reply::Crowded(id));
+    assert_eq!(asked_by_many(&mut stage).len(), 1, "only a secondary that is in use has a say");
+    stage.reply(first, Reply::Crowded(id));
+    assert_eq!(asked_by_many(&mut stage).len(), 2);
+    let [once, again] = [(); 2].map(|()| stage.read_from(&two, &ring, b"two"));
+    assert_eq!(once, again, "a user keeps to one secondary");
+    stage.pass(Duration::from_secs(30));
+    assert_eq!(asked_by_many(&mut stage), [(first, id)]);
+}

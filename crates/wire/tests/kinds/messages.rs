@@ -154,6 +154,7 @@ fn replies(pins: &mut Pins) {
             proof: Proof(vec![blob()]),
             slice: Some(Slice(blob())),
         },
+        Reply::Crowded(RING),
     ]);
     pins.variants([
         Declined::Busy,

@@ -62,7 +62,14 @@ pub(super) fn forge(scene: &mut Scene, question: Option<Question>, reply: &mut R
         }
         (Reply::Receipt(receipt), _) => receipt.expires.0 ^= 1 << 40,
         (Reply::Stock { held, lacking }, _) => std::mem::swap(held, lacking),
-        (Reply::Denied { .. } | Reply::Declined(_) | Reply::Report(_) | Reply::Holdings(_), _) => {}
+        (
+            Reply::Denied { .. }
+            | Reply::Declined(_)
+            | Reply::Report(_)
+            | Reply::Holdings(_)
+            | Reply::Crowded(_),
+            _,
+        ) => {}
     }
 }
 

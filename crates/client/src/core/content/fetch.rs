@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use keel_proof::content::{ChunkId, Need, Slice};
-use keel_proof::{Blob, Hash, Invalid, Key, ProjectId, RingId, ServerId};
+use keel_proof::{Blob, Hash, Invalid, Key, ProjectId, PublicKey, RingId, ServerId};
 use keel_wire::Message;
 use keel_wire::reply::{Declined, Reply};
 use keel_wire::tree::{Span, ToTree};
@@ -50,6 +50,10 @@ impl Fetch {
 }
 
 impl Question for Fetch {
+    fn user(&self) -> PublicKey {
+        self.session.user()
+    }
+
     fn message(&self, turn: &Turn, _: Duration) -> Message {
         let (hash, span) = match &self.need {
             Need::Index(hash) => (*hash, Span { start: 0, end: u64::MAX }),

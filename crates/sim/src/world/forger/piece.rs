@@ -174,6 +174,7 @@ kinds! {
         Report(report),
         Holdings(holdings),
         Abridged { certificate, proof, slice },
+        Crowded(ring),
     }
     Declined { Busy, Lacking, Behind(time), NoQuorum, NotHere(successions), NoContent, Full, NotWriter, Invalid(epoch, why) }
 }
