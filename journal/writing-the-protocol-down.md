@@ -38,7 +38,7 @@ With every rule, no property fails in 84,476 states of three views, nor in 860,2
   and all certificates lie on one chain. Ordering by view first matters for the base of a view, and not for the safety of a fresh read.
 - We tried the tree without a handover first, for plainer counterexamples. The run went from 9 s to almost 7 minutes, and we went back.
 
-The removals of B4, E2 and E4 are weak evidence: the stalls that they cause are checked by a direct condition on each state, and not by a search for progress.
+The removals of H4, E2 and E4 are weak evidence: the stalls that they cause are checked by a direct condition on each state, and not by a search for progress.
 
 ## Events as an enum
 

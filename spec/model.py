@@ -26,7 +26,7 @@ FORK, STALE, LOSS, STALL = "fork", "stale fresh read", "lost save", "stall"
 
 # What each removal changes, and the property that must then fail.
 REMOVALS = {
-    "B4-keep-blocks": ("a view change drops the blocks above a member's lock", STALL),
+    "H4-keep-blocks": ("a view change drops the blocks above a member's lock", STALL),
     "P1-one-chain": ("a member prepares any descendant of its view's base", FORK),
     "P1-no-ancestors": ("a member may also prepare an ancestor of its view's base", FORK),
     "P2-prepared": ("the tip may move to a head that is not prepared", FORK),
@@ -301,7 +301,7 @@ class Model:
             if self.is_handover(base) and self.preparable(frozenset([base]), 3) == [()]:
                 yield "the base is a handover, and no head can be prepared on it"
             # Two honest members executed each prepared head.
-            kept = state.prepared if self.keeps("B4-keep-blocks") else [it.held_lock for it in state.members]
+            kept = state.prepared if self.keeps("H4-keep-blocks") else [it.held_lock for it in state.members]
             if not any(descends(ballot.head, base) for ballot in [NO_LOCK, *kept]):
                 yield f"the base is {base}, and no honest member has its blocks"
 

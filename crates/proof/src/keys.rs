@@ -1,6 +1,6 @@
 //! Ed25519 keys, under one verification rule everywhere (ZIP-215).
 //!
-//! What is signed is always a [`Hash`] made under a domain, so a signature names its purpose.
+//! What is signed is always a [`struct@Hash`] made under a domain, so a signature names its purpose.
 
 use std::{fmt, str::FromStr, sync::Arc};
 

@@ -1,6 +1,6 @@
 //! One batch being executed. The leader, the members and the secondaries all run this code.
 //!
-//! - A head follows its parent in height and in time (rule B3). Only a later epoch extends a handover (rule E1).
+//! - A head follows its parent in height and in time (rule H3). Only a later epoch extends a handover (rule E1).
 //! - A request applies at most once (rule X1): its outcome is kept until well past its expiry, and a request that
 //!   has one is invalid.
 //! - A refusal changes nothing but the outcomes, so an operation checks everything before it writes.

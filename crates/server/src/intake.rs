@@ -1,4 +1,4 @@
-//! From the network to the mailboxes: a message waits for its account's turn, is judged by [`Admission`], and has
+//! From the network to the mailboxes: a message waits for its account's turn, is judged by admission, and has
 //! its users' signatures checked.
 //!
 //! The checks leave their result in the verifier's memory, so that a part, which has only one thread, repeats

@@ -1,7 +1,7 @@
 //! The blocks that a member holds: the final head, the candidates above it, and the recent past.
 //!
 //! To hold a block is to have executed it and all its ancestors, and logged them with their content.
-//! Rule B4: a candidate is dropped only when a certificate has passed its height, since any prepared
+//! Rule H4: a candidate is dropped only when a certificate has passed its height, since any prepared
 //! candidate may become the base of a view.
 
 use std::collections::{BTreeMap, VecDeque};

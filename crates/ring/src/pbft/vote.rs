@@ -21,7 +21,7 @@ use super::{Ctx, Event, PIPELINE_DEPTH, Pbft, QuorumCert, Record};
 use crate::blocks::Tip;
 
 impl Pbft {
-    /// PBFT's PRE-PREPARE, under rule B1. Returns whether the block is worth executing: it is the view's first proposal
+    /// PBFT's PRE-PREPARE, under rule H1. Returns whether the block is worth executing: it is the view's first proposal
     /// for its height. A second proposal proves no lie, since a leader may have crashed before it synced the first.
     pub fn on_proposal(
         &mut self,
@@ -87,7 +87,7 @@ impl Pbft {
             ctx.chain.block(&next.hash).is_some_and(|block| {
                 let (stamp, clock) = (block.head.time, ctx.time);
                 // The batch must name this view, because a handover's view becomes the next epoch's first. A fetched
-                // batch has not been checked for that yet. The test of the time is rule B3.
+                // batch has not been checked for that yet. The test of the time is rule H3.
                 block.batch.view == self.view()
                     && stamp.since(clock).max(clock.since(stamp)) <= CLOCK_TOLERANCE
                     && ctx.chain.descends(next.hash, tip)

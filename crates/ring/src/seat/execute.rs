@@ -1,4 +1,4 @@
-//! Step 2, execute (rules B2 and X2). A member checks a block's requests and content, finds the same root, and logs it.
+//! Step 2, execute (rules H2 and X2). A member checks a block's requests and content, finds the same root, and logs it.
 //!
 //! Proposed and fetched blocks take the same road: they wait as orphans until their parent is held.
 
