@@ -7,8 +7,11 @@ use std::time::Duration;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::catalog::{Record, decision_key};
-use crate::{Answer, Command, Committee, Epoch, Found, Invalid, Query, RingId, Seating, ServerId, Split};
-use crate::{Lineage, Time, Verified, Verifier};
+use crate::{
+    Answer, Blob, Certificate, Command, Committee, Epoch, Found, Invalid, Query, RingId, Seating, ServerId,
+    Split,
+};
+use crate::{Lineage, Proof, Succession, Time, Verified, Verifier, encode};
 
 /// The most rings in one [`Observation`], which must fit in a request.
 pub const OBSERVED_RINGS: usize = 1024;
@@ -106,8 +109,12 @@ pub enum Status {
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct DecisionProof {
     pub command: Command,
-    /// To [`Query::Latest`] of the ring's decision, with the catalog's successions since [`Policy::catalog`].
-    pub answer: Answer,
+    /// The catalog's successions from [`Policy::catalog`] to the certificate's epoch. They are kept encoded, since a
+    /// succession may hold a mandate, and decoding must not nest without bound.
+    pub successions: Blob,
+    pub certificate: Certificate,
+    /// For [`Query::Latest`] of the ring's decision.
+    pub proof: Proof,
 }
 
 impl Default for Limits {
@@ -178,12 +185,30 @@ impl Change {
     }
 }
 
+impl DecisionProof {
+    pub fn new(command: Command, Answer { successions, certificate, proof }: Answer) -> Self {
+        Self { command, successions: encode(&successions).into(), certificate, proof }
+    }
+
+    /// No epoch of the catalog rests on a decision's proof. Checking such a proof would nest without bound.
+    fn catalog_successions(&self) -> Result<Vec<Succession>, Invalid> {
+        let is_plain = |succession: &Succession| match succession {
+            Succession::Handover { split, .. } => split.is_none(),
+            Succession::Recovery(mandate) => mandate.decision.is_none(),
+        };
+        let successions = borsh::from_slice::<Vec<Succession>>(&self.successions).ok();
+        successions
+            .filter(|all| all.iter().all(is_plain))
+            .ok_or(Invalid::Malformed("these are not the catalog's epochs"))
+    }
+}
+
 impl Verifier {
     /// The command that the catalog decided on, under the policy that `order` publishes.
     pub(crate) fn decision<'a>(
         &self,
         order: Verified<&Command>,
-        DecisionProof { command, answer }: &'a DecisionProof,
+        decision @ DecisionProof { command, .. }: &'a DecisionProof,
     ) -> Result<Verified<&'a Command>, Invalid> {
         let policy = Policy::published_by(order.into_inner()).filter(|policy| !policy.paused);
         let policy = policy.ok_or(Invalid::Malformed("a decision rests on no policy"))?;
@@ -191,9 +216,9 @@ impl Verifier {
             return Err(Invalid::Malformed("a policy allows only splits and moves"));
         };
         let mut catalog = Lineage::new(policy.catalog.clone().into());
-        catalog.extend(self, &answer.successions)?;
-        let certificate = self.certificate(catalog.committee(), answer.certificate.clone())?;
-        let found = certificate.lookup(&Query::Latest(decision_key(*ring)), &answer.proof)?.into_inner();
+        catalog.extend(self, &decision.catalog_successions()?)?;
+        let certificate = self.certificate(catalog.committee(), decision.certificate.clone())?;
+        let found = certificate.lookup(&Query::Latest(decision_key(*ring)), &decision.proof)?.into_inner();
         let Found::Version(Some(version)) = found else { return Err(UNDECIDED) };
         match Record::from_metadata(&version.metadata) {
             Some(Record::Decision(Decision { change, status: Status::Open, .. })) => {

@@ -49,7 +49,7 @@ impl Mandate {
 
     /// The catalog's head that proves the decision, if the catalog decided this.
     pub fn catalog_head(&self) -> Option<&Head> {
-        self.decision.as_ref().map(|decision| &decision.answer.certificate.head)
+        self.decision.as_ref().map(|decision| &decision.certificate.head)
     }
 
     pub fn seating(&self) -> Option<&Seating> {

@@ -105,7 +105,7 @@ impl Balancer {
         let mut answer = user.prove(decision_key(change.ring()), Recency::NEVER_BACKWARD).await?.answer;
         let epochs = policy.catalog.epoch..answer.certificate.head.epoch;
         answer.successions.retain(|it| it.ends().is_ok_and(|epoch| epochs.contains(&epoch)));
-        let decision = Some(Box::new(DecisionProof { command: change.into_command(), answer }));
+        let decision = Some(Box::new(DecisionProof::new(change.into_command(), answer)));
         Ok(Mandate { decision, ..self.operator.mandate(order)? })
     }
 }

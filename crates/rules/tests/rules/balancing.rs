@@ -75,7 +75,7 @@ impl Ring {
             panic!("no decision")
         };
         let answer = self.fact(&Record::Decision(decision.clone())).answer;
-        let decision = Some(Box::new(DecisionProof { command: decision.change.into_command(), answer }));
+        let decision = Some(Box::new(DecisionProof::new(decision.change.into_command(), answer)));
         let charter = self.rules.directory.founding.charter();
         Mandate { decision, ..Mandate::new(charter, Vec::new(), borsh::from_slice(&order).unwrap()) }
     }
@@ -186,4 +186,29 @@ fn a_ring_obeys_no_decision_from_an_epoch_of_the_catalog_that_it_knows_to_have_e
     assert_eq!(ring.join_under(&early, SPARE), OUTDATED);
     catalog.agree_on(&observation(&ring, 0, Some(3)), 1);
     assert_eq!(ring.join_under(&catalog.decided(), SPARE), DONE);
+}
+
+#[test]
+fn mandates_nested_in_a_decisions_proof_overflow_no_stack() {
+    let (mut catalog, ring) = (catalog(), Ring::with_project());
+    catalog.agree_on(&observation(&ring, 0, Some(3)), 2);
+    let (mut mandate, Committee { cluster, .. }) = (catalog.decided(), &*ring.rules.committee);
+    // A recovery's own order must look like one, or the check ends before it reaches the next level.
+    let next = Box::new(catalog.rules.committee.successor(VIEW));
+    let recover = Command::Recover { last: Box::new(catalog.tip.head.clone()), next };
+    let outer = mandate.clone();
+    mandate.order =
+        ADMINISTRATORS.into_iter().fold(Order::new(*cluster, recover), |it, by| it.signed_by(&key(by)));
+    let nest = |within: &Mandate, inner: Mandate| {
+        let mut mandate = within.clone();
+        mandate.decision.as_mut().unwrap().successions =
+            encode(&vec![Succession::Recovery(inner.into())]).into();
+        mandate
+    };
+    let nested = (0..1000).fold(mandate.clone(), |inner, _| nest(&mandate, inner));
+    let bytes = encode(&nest(&outer, nested));
+    let cluster = *cluster;
+    let check = move || Verifier::default().mandate(cluster, None, &borsh::from_slice(&bytes).unwrap()).err();
+    let refusal = std::thread::Builder::new().stack_size(256 << 10).spawn(check).unwrap().join().unwrap();
+    assert_eq!(refusal, Some(Invalid::Malformed("these are not the catalog's epochs")));
 }

@@ -229,7 +229,7 @@ fn balancing(pins: &mut Pins) {
     pins.variants([decision().change, Change::Seat(seating.clone())]);
     pins.variants([Reason::TooBusy, Reason::TooLarge, Reason::UnevenLoad, Reason::DeadServer]);
     pins.variants([Status::Open, Status::Done, Status::Abandoned]);
-    pins.structure(DecisionProof { command: Command::Seat(seating), answer: answer() });
+    pins.structure(DecisionProof::new(Command::Seat(seating), answer()));
 }
 
 fn policy() -> Policy {
