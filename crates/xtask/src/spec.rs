@@ -1,4 +1,4 @@
-//! Checks of `docs/protocol.md`.
+//! Checks that the specification holds, and still describes the code.
 
 use std::process::Command;
 
@@ -59,10 +59,12 @@ mod tests {
     }
 
     #[test]
-    fn every_file_that_the_protocol_names_exists() {
-        let quoted = PROTOCOL.split('`').filter(|text| text.ends_with(".rs") && !text.contains(' '));
-        for file in quoted {
-            assert!(crate::root().join("crates").join(file).exists(), "docs/protocol.md names {file}");
+    fn every_file_that_the_guides_name_exists() {
+        for guide in ["docs/protocol.md", "docs/architecture.md", "CONTRIBUTING.md"] {
+            let text = fs::read_to_string(crate::root().join(guide)).unwrap();
+            for file in text.split('`').filter(|text| text.ends_with(".rs") && !text.contains([' ', '{'])) {
+                assert!(crate::root().join("crates").join(file).exists(), "{guide} names {file}");
+            }
         }
     }
 }

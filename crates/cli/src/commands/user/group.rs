@@ -49,7 +49,7 @@ pub struct Invitee {
     group: String,
     /// Others will know them as NAME@GROUP.
     name: String,
-    /// [default: NAME@GROUP.invite]
+    /// Where to write the invitation. By default it is `NAME@GROUP.invite`.
     #[arg(long, value_name = "FILE")]
     out: Option<PathBuf>,
     /// How long it can be used for: less than 30 days.
