@@ -1,5 +1,8 @@
 # An honest opponent
 
+**Decided:** the adversary wraps the machines that ship, has real keys, and changes only their messages.
+**Status:** holds. The client's suspicion of leaders, below, is superseded by [a leader on a full link](a-leader-on-a-full-link.md). **Code:** `adversary/`.
+
 **The problem.** An attack that is easy to beat proves nothing. Ours must use real keys, be able to win when it has f+1
 members, and run alike in the lab and the simulator.
 

@@ -1,5 +1,8 @@
 # Bugs that the fault tests found
 
+**Decided:** each bug that a fault test finds is listed here, with its symptom, cause, fix and test.
+**Status:** a running list. An entry names files and rules as they were on its day.
+
 ## A liar chose the next leader
 
 - **Symptom.** Four seconds after it was deposed, a lying member led again, and the honest leader was on the bench.

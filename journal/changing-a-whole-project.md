@@ -4,6 +4,7 @@
 compare-and-set (`rules/src/settings.rs`, `client/src/handle/settings.rs`). A removal is a two-phase commit, which the catalog
 decides on certified proof (`rules/src/removal.rs`, `client/src/handle/removal.rs`). The administrators give a project an owner by
 an order that each ring checks for itself (`rules/src/takeover.rs`).
+**Status:** holds.
 
 Nothing here was timed. These are rare operations, and the options were weighed by what each lets go wrong.
 

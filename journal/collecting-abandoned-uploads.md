@@ -1,5 +1,8 @@
 # Collecting abandoned uploads
 
+**Decided:** an uploaded chunk is leased in its ring's time, and is collected once the lease has ended and no version names it.
+**Status:** holds. [A later entry](expiring-and-collecting.md) shortens the lease and collects more. **Code:** `depot/`.
+
 Chunks reach the members before the update that names them, and the update may never come. A member has to free
 them some day, and must never free one that a saved version needs. The dangerous case is a member that has given
 a receipt and not yet heard of the save that rests on it. These options were weighed on paper; only the last was built.

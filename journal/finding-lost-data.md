@@ -1,5 +1,8 @@
 # Finding lost data
 
+**Decided:** members challenge each other for a random piece of a certified version, and each reads its own disk back.
+**Status:** holds. **Code:** `depot/src/challenge.rs`, `depot/src/scrub.rs`.
+
 **Problem.** A member that drops content goes on voting, since a vote covers only hashes. Nobody would know until the
 other copies were gone too. The scrub did not help with that, began again at every restart although a round can take a
 month, and did not read the Merkle map.

@@ -1,6 +1,7 @@
 # Finite links and processors in the simulator
 
-**What we decided.** A simulated cluster can have links with a capacity and a queue (`sim/src/world/links/`), and processors that
+**Status:** holds. The trials' figures below are of the protocol of that day.
+**Decided.** A simulated cluster can have links with a capacity and a queue (`sim/src/world/links/`), and processors that
 take time (`sim/src/world/processor/`). Both are off unless a `Shape` asks for them. Fourteen trials fill them
 (`sim/src/trial/congestion_table.rs`):
 

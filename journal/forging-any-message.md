@@ -1,8 +1,9 @@
 # Forging any message
 
-**What we decided.** Storms have an attacker that sends any kind of message from any role, built from genuine signed pieces of other rings,
+**Decided.** Storms have an attacker that sends any kind of message from any role, built from genuine signed pieces of other rings,
 epochs and times (`sim/src/world/forger/`). A checker demands that an honest member with an intact disk never gives up its voting key
 (`sim/src/check/keys.rs`).
+**Status:** holds.
 
 ```sh
 cargo xtask sim --faults forgeries --seeds 100

@@ -1,5 +1,8 @@
 # Fresh reads need no prepared proofs
 
+**Decided:** a member attests only its position, and a read is fresh once its certificate is at or past any 2f+1 attestations.
+**Status:** holds, as rules Q3 and Q4 of [the protocol](../docs/protocol.md#reads). **Code:** `proof/src/fresh.rs`, `tree/src/serve/fresh.rs`.
+
 **The problem.** A client can hold a certificate before any member knows of the commit. So a fresh read asks
 the members how far they have *prepared*, and accepts only a certificate at or past that. A liar could name a
 position that never comes, and hang the read.

@@ -4,6 +4,7 @@
 another ring uses (`ring/src/keyring.rs`, `ring/src/seat/rejoin.rs`). A key is offered with a proof of possession (`proof/src/possession.rs`). A handover keeps its ring's
 range, and a split carries the administrators' order (`proof/src/lineage.rs`). The options below were reasoned about, and only
 the chosen ones built. Nothing here was timed. The design passed 880 of the simulator's storms.
+**Status:** holds.
 
 ## One mistake stopped every ring
 

@@ -4,6 +4,7 @@
 which group, as it imports revocations. The administrators' quota, the *cap*, is a second limit in the ledger, and their order
 itself divides it among a project's rings. The code is in `proof/src/group.rs`, `proof/src/state/rights.rs`, `rules/src/groups.rs`,
 `rules/src/cap.rs` and `client/src/handle/{groups,people,past}.rs`.
+**Status:** holds.
 
 The problem came from trying Keel as a new user. A lab of 300 people needed 300 `keel share` commands for each project, each new
 student needed two administrators, and an owner could raise the only quota that there was. Only the chosen designs were built, so

@@ -1,5 +1,8 @@
 # Growing the cluster
 
+**Decided:** no server or client does work for every other. The search for a moved ring slows as the cluster grows, and a client dials only its own projects' rings.
+**Status:** holds. The clients' budgets have since changed ([bounding a read](bounding-a-read.md)), and rings can now split and move by themselves. **Code:** `tree/src/follow/lookout.rs`, `proof/src/placement.rs`.
+
 The design meant that nothing should grow with the cluster: trees of bounded fan-out, two followers a site for each ring, and
 primaries in groups that never talk to each other. In a calm cluster that held. What broke was all in the paths for when
 something is wrong or new, which a small cluster never strains. [docs/scaling.md](../docs/scaling.md) has the figures.

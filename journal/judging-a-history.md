@@ -1,5 +1,8 @@
 # Judging a history
 
+**Decided:** the lab judges a history by the version numbers in its answers, with no search for an order.
+**Status:** holds. **Code:** `lab/src/check/`.
+
 **The problem.** A peak run leaves 5 million operations, and they must be judged in under a minute. Some updates end as
 *unknown*, and may apply at any later time. A checker that cries wolf gets ignored, and one that misses a fork is worse.
 

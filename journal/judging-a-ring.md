@@ -3,6 +3,7 @@
 **Decided.** `keel status` and `keel admin recover` take a ring as working only if it certifies a new head while they watch, for up
 to 10 s. With a member absent, it must also decide a test request (`admin/src/liveness.rs`). A recovery also uses members that have data and no key (`admin/src/recover.rs`). A move gives up
 when its joiners stall (`admin/src/moves.rs`). Only the chosen options were built.
+**Status:** holds.
 
 ## The problem
 

@@ -1,5 +1,8 @@
 # Keys that are stolen later
 
+**Decided:** the catalog's members have a new key in each epoch, each epoch names the administrators that it knows, and a server's wait for a new key doubles up to six days.
+**Status:** holds. **Code:** `ring/src/catalog_key.rs`, `rules/src/appoint.rs`, `rules/src/rekey.rs`.
+
 **The problem.** Anyone can walk a ring's chain of epochs from the founding, so whoever gets the keys of any past link can forge
 another chain from there. Three such gaps stood in guarantees.md as limits: the catalog's voting keys, retired administrators'
 keys, and a chain that a liar could make too long to send. The options below were reasoned about, and only the chosen ones built.

@@ -4,6 +4,7 @@
 `crates/lab/src/wan/packets/`). One description of the links (`plan/links.rs`) drives that, `netem` and `builtin`. The report
 gains goodput, copies and recovery (`report/content.rs`, `report/recovery.rs`). `keel doctor --link` measures a real path
 (`crates/net/src/probe/`).
+**Status:** holds. The collapses below are of the protocol of that day.
 
 ## The problem
 

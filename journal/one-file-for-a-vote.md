@@ -1,5 +1,8 @@
 # One file for a vote
 
+**Decided:** small content rides in the vote log, so that a vote waits for the sync of one file.
+**Status:** holds. **Code:** `store/src/wal_writer/`.
+
 **The problem.** On separate machines a vote's sync took 2 to 8 ms at peak, and up to 27 at p99. A save waits for two, and
 often for the one before each. The log was overwritten in place, but content was appended to a pack beside it, and an append
 makes the file system commit its own journal, with whatever other files have put there.

@@ -1,5 +1,8 @@
 # Overload, pacing and TCP
 
+**Decided:** under overload, requests queue where users can take turns, and a server spaces its blocks by how many of its rings are busy.
+**Status:** mostly superseded: the policy by [a leader on a full link](a-leader-on-a-full-link.md), and the choice of Reno by [TCP or QUIC](tcp-or-quic.md). **Code:** `ring/src/pool/`, `ring/src/pace.rs`.
+
 All the figures on separate machines here are single runs of `peak.toml`, 20 to 30 s long, on 24 virtual machines
 whose hosts took 3 to 36% of their time. They were good enough to find causes. `docs/benchmarks.md` has the results.
 

@@ -1,5 +1,8 @@
 # Our own agreement core
 
+**Decided:** Keel has its own chained, pipelined PBFT, and uses no existing engine.
+**Status:** holds. **Code:** `ring/src/pbft/`.
+
 **The problem.** A ring needs pipelined Byzantine agreement whose commit votes are a certificate of the
 *result*, with many rings on one server. Agreement is the easiest part of Keel to get subtly wrong, so we
 looked for an engine before we wrote one.

@@ -1,5 +1,8 @@
 # Reading past bad caches
 
+**Decided:** a client judges a server by its record, and a secondary leaves a parent that habitually lags or skips blocks.
+**Status:** holds, but the budget for hedges is superseded by [bounding a read](bounding-a-read.md). **Code:** `client/src/core/route.rs`, `tree/src/follow/parent.rs`.
+
 **The problem.** Under `peak.toml` with `bad-caches.toml`, the worst p99 of plain reads was 508 ms, against a bar of 200.
 Our guess was the client's budget for hedges: spent, it holds a read for up to a second.
 

@@ -2,6 +2,7 @@
 
 **Decided:** the walks of one job share the set of indexes that they have reached, a copy does not read a chunk that it keeps, and only the last index of
 a level may have fewer than 48 children. The code is in `proof/src/content/distinct.rs`.
+**Status:** holds.
 
 **The problem.** An index may list one chunk 192 times, so 1.2 MB make a valid file of 3 GB. Saving it under 1,000 names costs its writer almost nothing.
 A walk skipped repeated indexes within one version, but told each mention of a data chunk, and knew nothing of other versions. A member's copy read and

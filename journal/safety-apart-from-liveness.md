@@ -2,6 +2,7 @@
 
 **Decided.** All of safety is in `crates/ring/src/pbft/`, and all of liveness in `crates/ring/src/pacemaker/` (6ef84ab). Each has
 private fields and returns effects. `seat/agree.rs` calls both, and carries the effects out.
+**Status:** holds.
 
 **The problem.** The leader's timers had to be rebuilt, and they shared one type with the votes: 184 methods in 18 files, six of
 which wrote the vote state. Entering a view also punished the old leader, and a prepare vote also started a timer.

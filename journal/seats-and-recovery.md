@@ -1,5 +1,8 @@
 # Moving seats, and recovering a ring
 
+**Decided:** the administrators' orders carry their own proof of authority, a joiner asks for its own seat, and a recovery takes the highest prepared head that a survivor holds.
+**Status:** holds, as rules M1 to M5 and F1 to F4 of [the protocol](../docs/protocol.md#epochs). The fence had a hole: see [writing the protocol down](writing-the-protocol-down.md). **Code:** `ring/src/seat/membership.rs`, `admin/src/recover.rs`, `proof/src/mandate.rs`.
+
 **The problem.** A ring's members must change when a server is lost, and a ring that has lost f members and a
 site has no quorum left to agree on that. Both need the administrators' authority, in a form that a ring's
 execution and every client can check.

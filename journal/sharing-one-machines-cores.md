@@ -1,5 +1,8 @@
 # Sharing one machine's cores
 
+**Decided:** on a busy machine, the lab holds each site to its own run of cores.
+**Status:** holds. **Code:** `lab/src/cores.rs`.
+
 **The problem.** On one 32-core machine `peak.toml` was not carried: the worst p99 was 3 to 9 s. We blamed the disk, which
 eight primaries share, because a run with its data in memory had done much better.
 

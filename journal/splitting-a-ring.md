@@ -1,5 +1,8 @@
 # Splitting a ring
 
+**Decided:** a split is a handover with two successors, which begin with the same state.
+**Status:** holds, as rules S1 to S5 of [the protocol](../docs/protocol.md#splits). **Code:** `rules/src/split.rs`, `ring/src/seat/split.rs`.
+
 **The problem.** A ring must fit on one server and has one leader, so one project could outgrow the system. A split
 must work under load, take no longer for a large ring, and break no promise on the way.
 

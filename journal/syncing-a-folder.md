@@ -1,9 +1,10 @@
 # Syncing a folder
 
-`sync` keeps a record of what its two folders held when they last agreed, and changes only what still matches that record.
+**Decided.** `sync` keeps a record of what its two folders held when they last agreed, and changes only what still matches that record.
 Permissions and times are S3 user metadata, a link is a file that holds its target, and every folder has a marker. A download
 reaches each path through open folders and follows no link. The code is in `crates/cli/src/commands/user`: the rules are in
 `sync/judge.rs`, the record is in `sync/record.rs`, and the rest is in `folder/`. [docs/cli.md](../docs/cli.md) has the promises.
+**Status:** holds.
 
 ## The problem
 

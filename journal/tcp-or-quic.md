@@ -4,6 +4,7 @@
 them out of its `PROBE_RTT` state (`crates/net/src/probe_rtt.rs`). A new connection for batches between primaries is taken through
 slow start with 1.5 MiB of padding (`crates/net/src/padding.rs`). We also built QUIC, and two cures for a lost packet in TCP. Commit
 `771518c` has them all, chosen by `KEEL_TRIAL`, and `65a2fc8` removes them.
+**Status:** holds.
 
 ## The problem
 

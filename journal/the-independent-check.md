@@ -1,5 +1,8 @@
 # The independent check
 
+**Decided:** someone who wrote none of Keel records what users see under faults, and judges the records with a separate checker.
+**Status:** a record of those checks, each of the code of its day. **Code:** `audit/`.
+
 Someone who wrote none of Keel listed its promises, recorded what users sent and got back under faults, and judged
 the records with a checker of their own: [audit/](../audit/README.md). No run lost a saved version or forked a file.
 Reads went backward through the S3 gateway, which is mended. Several runs left updates without an answer, most of them on

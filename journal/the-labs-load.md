@@ -1,5 +1,8 @@
 # The lab's load
 
+**Decided:** every machine draws the whole schedule from one seed, and the schedule never hears an outcome.
+**Status:** holds. **Code:** `lab/src/plan/`, `lab/src/load/`.
+
 The lab must offer 65,000 operations a second beside the whole cluster, check every byte, and run on up to
 1,000 machines that send each other no commands. Only one design was built. The alternatives below were set
 aside by reasoning, not by measurement.

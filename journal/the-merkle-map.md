@@ -1,5 +1,8 @@
 # The Merkle map
 
+**Decided:** a ring's state is a copy-on-write B+tree of Keel's own, with 16 entries to a node and a serial number in each.
+**Status:** holds. **Code:** `proof/src/map/`.
+
 Every answer is a proof against a ring's map, every member and secondary applies every update to it, and it
 must outgrow memory. At 5,000 updates and 60,000 reads a second we wanted an update for about 25 µs, a proof
 for 5 and its check for 10. Listings need keys in name order, which the hash-ordered tries (jmt, nomt) lack;

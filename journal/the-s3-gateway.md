@@ -3,6 +3,7 @@
 **Decided:** the gateway keeps no state and no rules. Each S3 write is one *call* to the ring, which checks the right, applies it
 once and remembers its effect (`crates/proof/src/call.rs`, `crates/rules/src/{calls,rollback,uploads}.rs`). The first gateway kept
 these rules by convention. The sections marked *superseded* describe it, and [a later one](#the-ring-keeps-the-rules) says why it went.
+**Status:** holds, but for the sections marked superseded.
 
 What it does is in [docs/s3.md](../docs/s3.md). The options below were weighed by reasoning, except where they have figures.
 

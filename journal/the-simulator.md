@@ -1,5 +1,8 @@
 # The simulator
 
+**Decided:** a seeded simulator runs the machines that ship, with real signatures, under faults that aim at leaders and at single kinds of message.
+**Status:** holds. **Code:** `sim/`.
+
 **The problem.** Keel's hard cases are orderings: a crash between a write and its sync, a view change that
 half the ring misses. Real processes meet them rarely and never twice. We wanted 100,000 different runs in a
 quarter of an hour on 32 cores, which is 0.29 s of one core for each.

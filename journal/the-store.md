@@ -1,5 +1,8 @@
 # The store
 
+**Decided:** the vote log notes how far it is synced, to tell a torn write from damage, and content is kept in pack files.
+**Status:** those two hold. Syncing content beside the log is superseded by [one file for a vote](one-file-for-a-vote.md), and nodes in fjall by [the map on disk](the-map-on-disk.md). **Code:** `store/src/log/`, `store/src/chunks/`.
+
 A save waits for two syncs on each of 2f+1 members, and at peak a primary takes in about 30 MB of content a
 second. In the lab eight primaries share one disk of about 500 MB/s.
 

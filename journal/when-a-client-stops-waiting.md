@@ -1,5 +1,8 @@
 # When a client stops waiting
 
+**Decided:** a client finds a save late by what the network costs, and a read goes down a fixed list of servers.
+**Status:** the list holds. The rules for saves are superseded by [a leader on a full link](a-leader-on-a-full-link.md), and the waits of reads by [bounding a read](bounding-a-read.md). **Code:** `client/src/core/update.rs`, `client/src/core/search.rs`.
+
 **The problem.** A client normally talks to one server: the leader for a save, its site's secondary for a read.
 Either may be dead, slow on purpose, or merely busy. Turning to the others too late lets a liar set the pace.
 Turning too early multiplies the load just when the cluster can least carry it.

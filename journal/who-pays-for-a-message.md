@@ -4,6 +4,7 @@
 to an account (`accounts.rs`). Servers and known users share each thread by measured time, with no fixed limit. All strangers
 share a fixed allowance. Memory for frames, the network's threads and places for connections are shared by the same accounts
 (`crates/net/src/accept/`).
+**Status:** holds.
 
 ## The problem
 

@@ -1,5 +1,8 @@
 # Work that fills the machine
 
+**Decided:** a secondary hashes once for each push, proves a read under a head that the reader has already checked, and runs on fewer threads.
+**Status:** holds, but the tables for checking signatures are deleted, and an answer now leaves out what the reader holds. **Code:** `rules/src/lib.rs`, `tree/src/serve/recent.rs`.
+
 **The problem.** On one machine of 32 cores, `peak.toml` took about 25: clients 7.7, primaries 9.8, secondaries 7.8.
 Everything queued. We set out to halve the cost of the clients, the secondaries and the links. **We did not.** Each change
 below takes a twentieth to a tenth off its part. At peak the total stays near 26 cores, and the gain shows as shorter waits.

@@ -1,7 +1,7 @@
 # Writing the protocol down
 
 **Decided:** the rules of safety are numbered and argued on one page, a small model checks them exhaustively, and a fence outlasts a handover.
-**Status:** holds, with two gaps in recovery that the page names. **Code:** [docs/protocol.md](../docs/protocol.md), `spec/model.py`, `crates/ring/src/fences.rs`.
+**Status:** holds, with two gaps in recovery that the page names. **Code:** [docs/protocol.md](../docs/protocol.md), `spec/model.py`, `ring/src/fences.rs`.
 
 **The problem.** The rules were spread over the heads of a dozen files, and no document named the PBFT paper. Nobody could check one against the other.
 
