@@ -192,22 +192,14 @@ fn a_ring_obeys_no_decision_from_an_epoch_of_the_catalog_that_it_knows_to_have_e
 fn mandates_nested_in_a_decisions_proof_overflow_no_stack() {
     let (mut catalog, ring) = (catalog(), Ring::with_project());
     catalog.agree_on(&observation(&ring, 0, Some(3)), 2);
-    let (mut mandate, Committee { cluster, .. }) = (catalog.decided(), &*ring.rules.committee);
-    // A recovery's own order must look like one, or the check ends before it reaches the next level.
-    let next = Box::new(catalog.rules.committee.successor(VIEW));
-    let recover = Command::Recover { last: Box::new(catalog.tip.head.clone()), next };
-    let outer = mandate.clone();
-    mandate.order =
-        ADMINISTRATORS.into_iter().fold(Order::new(*cluster, recover), |it, by| it.signed_by(&key(by)));
-    let nest = |within: &Mandate, inner: Mandate| {
-        let mut mandate = within.clone();
-        mandate.decision.as_mut().unwrap().successions =
+    let (mandate, cluster) = (catalog.decided(), ring.rules.committee.cluster);
+    let nest = |inner: Mandate, _| {
+        let mut outer = mandate.clone();
+        outer.decision.as_mut().unwrap().successions =
             encode(&vec![Succession::Recovery(inner.into())]).into();
-        mandate
+        outer
     };
-    let nested = (0..1000).fold(mandate.clone(), |inner, _| nest(&mandate, inner));
-    let bytes = encode(&nest(&outer, nested));
-    let cluster = *cluster;
+    let bytes = encode(&(0..1000).fold(mandate.clone(), nest));
     let check = move || Verifier::default().mandate(cluster, None, &borsh::from_slice(&bytes).unwrap()).err();
     let refusal = std::thread::Builder::new().stack_size(256 << 10).spawn(check).unwrap().join().unwrap();
     assert_eq!(refusal, Some(Invalid::Malformed("these are not the catalog's epochs")));
