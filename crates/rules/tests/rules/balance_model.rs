@@ -34,6 +34,8 @@ struct Model {
     dead: BTreeSet<ServerId>,
     /// One honest member of the catalog cannot reach these.
     cut_off_from_one: BTreeSet<ServerId>,
+    /// These members of the catalog are alive, but their reports do not arrive.
+    censored: BTreeSet<ServerId>,
     full: BTreeSet<ServerId>,
     /// These never take a seat that they are given.
     unwilling: BTreeSet<ServerId>,
@@ -81,6 +83,7 @@ impl Model {
             rates: BTreeMap::new(),
             dead: BTreeSet::new(),
             cut_off_from_one: BTreeSet::new(),
+            censored: BTreeSet::new(),
             full: BTreeSet::new(),
             unwilling: BTreeSet::new(),
             has_hot_file: false,
@@ -108,7 +111,9 @@ impl Model {
             self.now = self.now + LIMITS.period();
             self.carry_out();
             let catalog = self.committees[&RingId::CATALOG].clone();
-            let reporters = Vec::from_iter(catalog.servers().filter(|it| !self.dead.contains(it)));
+            let reporters = Vec::from_iter(
+                catalog.servers().filter(|it| !self.dead.contains(it) && !self.censored.contains(it)),
+            );
             let first_honest = reporters.iter().find(|it| !self.liars.contains(it)).copied();
             let reports =
                 reporters.iter().map(|it| (self.now, self.report_of(*it, Some(*it) == first_honest)));
@@ -270,6 +275,10 @@ fn liars_in_the_catalog_start_no_move_even_with_an_honest_member_that_has_a_brok
         model.rates = model.directory.rings.keys().map(|ring| (*ring, 500)).collect();
         model.rates.remove(&RingId::CATALOG);
         model.cut_off_from_one.insert(model.honest_member());
+        model.run(30);
+        // Now the liars and that member make up three of the five reports.
+        let honest = model.policy.catalog.servers().filter(|it| !model.liars.contains(it));
+        model.censored = honest.skip(1).take(2).collect();
         model.run(30);
         assert_eq!(model.decided, []);
     }

@@ -3,6 +3,7 @@
 mod absences;
 mod lost_votes;
 mod moves;
+mod observations;
 mod recoveries;
 mod stolen_ring;
 mod uploads;
