@@ -12,9 +12,12 @@ use crate::gather::{Failure, Gathering, Progress, Shift, Terms};
 use crate::yard::Yard;
 
 const QUEUED: usize = 64 * 1024;
-const AT_ONCE: usize = 16;
+/// Most saves need one tick, so this allows for 6,400 large saves a second.
+const AT_ONCE: usize = 128;
 const TICK: Duration = Duration::from_millis(20);
+/// In each tick, for one save and for all together.
 const STEPS: usize = 64;
+const STEPS_IN_ALL: usize = 16 * STEPS;
 
 /// The upload may still be on its way to us.
 const GRACE: Duration = Duration::from_millis(250);
@@ -69,9 +72,10 @@ impl Fill {
             let group = group_of(ring, yard);
             self.gatherings.extend(Gathering::new(ring, project, content, terms).map(|it| (group, it)));
         }
+        let steps = STEPS.min(STEPS_IN_ALL / self.gatherings.len().max(1));
         self.gatherings.retain_mut(|(group, gathering)| {
             let visited = self.visited.entry(*group).or_default();
-            match gathering.advance(now, &mut Shift::of(STEPS), visited, yard, out) {
+            match gathering.advance(now, &mut Shift::of(steps), visited, yard, out) {
                 Ok(progress) => progress != Progress::Complete,
                 Err(Failure::Malformed(_)) => false,
                 Err(_) => {

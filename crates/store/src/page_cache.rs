@@ -14,6 +14,9 @@ use std::time::{Duration, Instant};
 /// A disk counts as cold for this long after a read has missed the page cache.
 const COLD_FOR: Duration = Duration::from_secs(30);
 
+/// To copy and check more than this takes as long as a read of the device.
+const LONG_READ_BYTES: usize = 128 << 10;
+
 thread_local! {
     /// Set during [`without_waiting`], to whether a read has been refused.
     static REFUSED: Cell<Option<bool>> = const { Cell::new(None) };
@@ -27,7 +30,7 @@ pub struct PageCache {
     cold_until: AtomicU64,
 }
 
-/// Runs `reads`, in which any read that would wait for the device fails. Tells whether none did.
+/// Runs `reads`, in which any read fails that is long or would wait for the device. Tells whether none did.
 pub fn without_waiting(reads: impl FnOnce()) -> bool {
     REFUSED.set(Some(false));
     reads();
@@ -54,6 +57,9 @@ impl PageCache {
     }
 
     pub fn read(&self, file: &File, offset: u64, length: usize) -> io::Result<Vec<u8>> {
+        if length > LONG_READ_BYTES {
+            ask_to_wait()?;
+        }
         let mut bytes = vec![0; length];
         if self.holds_everything {
             return file.read_exact_at(&mut bytes, offset).map(|()| bytes);

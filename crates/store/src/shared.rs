@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 
 use keel_machine::{Disk, Lookup, Space};
 use keel_proof::content::ChunkId;
+use keel_proof::limits::INLINE_BYTES;
 use keel_proof::map::NodeSource;
 use keel_proof::{Blob, RingId};
 use parking_lot::Mutex;
@@ -73,7 +74,10 @@ impl Disk for Shared {
     }
 
     fn chunk(&self, id: &ChunkId) -> Option<Blob> {
-        self.hot.get(id).or_else(|| {
+        // Only a small chunk's use is counted. A large one is read once to prefetch it and once to send it, and
+        // a download would otherwise evict all else.
+        let count_use = |bytes: &Blob| drop((bytes.len() as u64 <= INLINE_BYTES).then(|| self.hot.get(id)));
+        self.hot.peek(id).inspect(count_use).or_else(|| {
             let bytes = self.cache.read(id).or_else(|| self.kept.read(id))?;
             self.hot.insert(*id, bytes.clone());
             Some(bytes)

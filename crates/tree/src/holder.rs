@@ -13,7 +13,7 @@ use keel_wire::tree::{ToHolder, ToTree};
 use crate::holding::Holding;
 use crate::layout::Layout;
 use crate::place::Place;
-use crate::prefetch::Prefetches;
+use crate::prefetch::{Prefetches, reads_large_chunks};
 use crate::serve::ChunkRead;
 use crate::turn::{Shared, Turn};
 
@@ -116,7 +116,7 @@ impl Holder {
             ToTree::ReadChunk { ring, .. } | ToTree::Holder { ring, .. } => Some(ring),
             ToTree::Attested { .. } | ToTree::Survey(_) => None,
         };
-        let may_wait = context.disk.is_cold() || self.prefetches.any_push();
+        let may_wait = context.disk.is_cold() || self.prefetches.any_push() || reads_large_chunks(&message);
         let ready = match ring.filter(|_| may_wait).and_then(|ring| self.holdings.get(ring)) {
             Some(holding) => self.prefetches.hold(context, holding, (from, message), out),
             None => Some((from, message)),

@@ -11,7 +11,7 @@ use keel_proof::map::{MissingNode, Node};
 use keel_proof::state::State;
 use keel_proof::{Block, Found, KeyRange, RingId};
 use keel_rules::{Rules, has_upkeep};
-use keel_wire::tree::{Read, ToHolder, ToTree};
+use keel_wire::tree::{Purpose, Read, ToHolder, ToTree};
 
 use crate::copy::NODES_A_FETCH;
 use crate::holding::Holding;
@@ -104,6 +104,14 @@ impl Prefetches {
         let is_prefetched = self.prefetcher.start(Waiting::Push(self.last_push), 0, lookups, out).is_some();
         self.pushes.insert(self.last_push, WaitingPush { from, message, bytes, is_prefetched });
     }
+}
+
+/// Such a message is prefetched from a warm disk too, so that several threads share the copying and checking.
+pub fn reads_large_chunks(message: &ToTree) -> bool {
+    matches!(
+        message,
+        ToTree::ReadChunk { .. } | ToTree::Holder { message: ToHolder::FetchChunks(Purpose::Stream, _), .. }
+    )
 }
 
 fn size_of(message: &ToTree) -> usize {
