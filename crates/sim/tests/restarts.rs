@@ -82,7 +82,6 @@ fn saves_reads_and_catching_up_do_not_wait_for_a_cold_disk() {
     in_bursts(&mut sim, 400..430, 10, &save);
     start_and_vote(&mut sim, ServerId(3));
     let misses = Vec::from_iter(sim.shape.servers().into_iter().map(|server| sim.disk_misses(server)));
-    println!("{misses:?}");
     // A start reads the few nodes that every lookup shares.
     assert!(misses.iter().all(|misses| misses.stalls <= 30), "{misses:?}");
     assert!(misses[..4].iter().all(|misses| misses.prefetched > 50), "{misses:?}");

@@ -18,7 +18,7 @@ fn a_read_that_will_not_wait_takes_nothing_for_damaged() {
     let mut server = Server::new(Role::Primary);
     server.config.memory_bytes = 16 << 10;
     let running = server.start();
-    let (kept, cached) = (chunk(1, 50_000), chunk(2, 50_000));
+    let (kept, cached) = (chunk(1, 50_000), chunk(2, 200_000));
     running.store.write(Part::Tree, Write::Chunk(kept.0, kept.1.clone()));
     running.store.write(Part::Tree, Write::Cache(cached.0, cached.1.clone()));
     let disk = running.store.disk();
@@ -36,10 +36,11 @@ fn a_read_that_will_not_wait_takes_nothing_for_damaged() {
         ids.iter().for_each(|id| drop(disk.chunk(id)));
         _ = looked_up.latest(&key(500));
     }));
-    // A temporary folder may have no device behind it.
-    assert_eq!(disk.is_cold(), !is_in_memory);
+    assert!(!is_in_memory);
     assert_eq!(ids.map(|id| disk.chunk(&id)), [Some(kept.1), Some(cached.1)]);
     assert!(stored.latest(&key(500)).unwrap().is_some());
+    let is_tmpfs = rustix::fs::statfs(server.folder.path()).unwrap().f_type == 0x0102_1994;
+    assert_eq!(disk.is_cold(), !is_tmpfs);
 }
 
 #[test]
