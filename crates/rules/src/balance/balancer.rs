@@ -13,6 +13,9 @@ use super::plan::Plan;
 /// A survey waits some seconds for a server that does not answer, and its report may wait for a new leader.
 const REPORT_SLACK: Duration = Duration::from_secs(10);
 
+/// Rates are averaged over about this many periods, so that a burst or a lull moves nothing.
+const AVERAGED_PERIODS: u32 = 6;
+
 /// The most that a wait doubles.
 const DOUBLINGS: u8 = 20;
 
@@ -36,8 +39,11 @@ pub struct Balancer {
 
 #[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
 pub(super) struct RingHistory {
-    /// The last agreed load. It stands in while the ring is between epochs, so that its servers do not look idle.
-    pub load: Load,
+    /// A moving average of the agreed rates, in thousandths of an update a second.
+    rate: u64,
+    bytes: u64,
+    /// Until it is measured, each half of a split is guessed to have half the load.
+    is_measured: bool,
     /// Splitting does not help a ring whose updates all go to a few files, and cannot be undone.
     pub splits: Backoff,
     /// Until when the seat at each of these sites stays where it is.
@@ -73,6 +79,22 @@ impl Backoff {
     }
 }
 
+impl RingHistory {
+    /// It stands while the ring is between epochs and cannot be measured, so that its servers do not look idle.
+    pub fn load(&self) -> Load {
+        Load { updates_per_s: (self.rate / 1000) as u32, bytes: self.bytes }
+    }
+
+    /// The measurement covers the time that has `elapsed`.
+    fn take_in(&mut self, measured: Load, elapsed: Duration, limits: &Limits) {
+        let (span, new) =
+            ((limits.period() * AVERAGED_PERIODS).as_micros(), u64::from(measured.updates_per_s) * 1000);
+        let part = if self.is_measured { elapsed.as_micros().min(span) } else { span };
+        self.rate = ((u128::from(self.rate) * (span - part) + u128::from(new) * part) / span) as u64;
+        (self.bytes, self.is_measured) = (measured.bytes, true);
+    }
+}
+
 impl<'a> Situation<'a> {
     /// The newest committee that the catalog knows of each ring.
     pub(super) fn committees(&self) -> BTreeMap<RingId, &'a Committee> {
@@ -91,7 +113,8 @@ impl Balancer {
         let Some(agreed) = Agreed::of(catalog, recent.map(|(_, report)| report).collect()) else {
             return Vec::new();
         };
-        if now.since(std::mem::replace(&mut self.last_step, now)) > lifetime {
+        let elapsed = now.since(std::mem::replace(&mut self.last_step, now));
+        if elapsed > lifetime {
             // Nobody knows whether they stayed silent meanwhile.
             self.servers.values_mut().for_each(|server| server.silent_since = None);
         }
@@ -102,7 +125,10 @@ impl Balancer {
         let mut decisions = self.close_decisions(situation, &committees, &agreed);
         for committee in committees.values() {
             let history = self.rings.entry(committee.ring).or_default();
-            history.load = agreed.load(committee).unwrap_or(history.load);
+            agreed
+                .load(committee)
+                .into_iter()
+                .for_each(|load| history.take_in(load, elapsed, &policy.limits));
             history.resting.retain(|_, until| now < *until);
         }
         if !policy.paused {
@@ -159,7 +185,7 @@ impl Balancer {
         if split.is_for(committee) {
             return Status::Abandoned;
         }
-        history.load = Load { updates_per_s: history.load.updates_per_s / 2, bytes: history.load.bytes / 2 };
+        (history.rate, history.bytes, history.is_measured) = (history.rate / 2, history.bytes / 2, false);
         let upper = history.clone();
         self.rings.insert(split.ring.offshoot(&split.range), upper);
         Status::Done

@@ -4,7 +4,7 @@
 //! - B2. The seat of a live server stays at its site. Only a dead server's seat may go to another.
 //! - B3. At most f seats of a ring move at once, and only while 2f+1 members have all its content.
 //! - B4. A seat goes only to a primary that answers, has room, and is neither excepted by the policy nor backing off.
-//! - B5. A move for load narrows the gap between two servers by a quarter or more. So with a steady load, moves end.
+//! - B5. A move for load narrows a wide gap between two servers. So with a steady load, moves end.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -134,8 +134,12 @@ impl<'a> Plan<'a> {
             let place = self.seats[&committee.ring].iter().position(|sitter| sitter.server == leaver.id)?;
             Some((committee.ring, self.weight(committee.ring, place)))
         });
-        let helpful = weighed.filter(|(ring, weight)| {
-            (gap / 8..=gap / 4 * 3).contains(weight)
+        let weighed = Vec::from_iter(weighed);
+        // A small seat is not worth an epoch while a larger one will soon be free to move.
+        let total = weighed.iter().map(|(_, weight)| *weight).fold(0, u64::saturating_add);
+        let least = total.checked_div(weighed.len() as u64)?.min(gap / 8);
+        let helpful = weighed.into_iter().filter(|(ring, weight)| {
+            (least..=gap / 4 * 3).contains(weight)
                 && self.may_move(*ring, leaver.site)
                 && self.may_join(joiner, *ring)
                 && self.is_free_to_copy(joiner)
@@ -157,9 +161,9 @@ impl<'a> Plan<'a> {
         const SPLITS: [Reason; 2] = [Reason::TooBusy, Reason::TooLarge];
         for (&ring, committee) in self.committees {
             let history = &self.history.rings[&ring];
-            let reason = if history.load.updates_per_s > self.limits.ring_updates_per_s {
+            let reason = if history.load().updates_per_s > self.limits.ring_updates_per_s {
                 Reason::TooBusy
-            } else if history.load.bytes > self.limits.ring_bytes {
+            } else if history.load().bytes > self.limits.ring_bytes {
                 Reason::TooLarge
             } else {
                 continue;
@@ -192,7 +196,7 @@ impl<'a> Plan<'a> {
     /// Rule B4.
     fn may_join(&self, server: ServerId, ring: RingId) -> bool {
         let rings = self.rings_joined_by(server).chain([ring]);
-        let bytes = rings.map(|ring| self.history.rings[&ring].load.bytes).fold(0, u64::saturating_add);
+        let bytes = rings.map(|ring| self.history.rings[&ring].load().bytes).fold(0, u64::saturating_add);
         !self.situation.policy.except.contains(&server)
             && self.committees[&ring].member(server).is_err()
             && !self.history.is_dead(server)
@@ -257,7 +261,7 @@ impl<'a> Plan<'a> {
 
     /// Of the seat at this place in the ring's order.
     fn weight(&self, ring: RingId, place: usize) -> u64 {
-        let load = self.history.rings[&ring].load;
+        let load = self.history.rings[&ring].load();
         let work = u64::from(load.updates_per_s) * FULL_RING / u64::from(self.limits.ring_updates_per_s);
         let size = load.bytes.saturating_mul(FULL_RING) / self.limits.ring_bytes;
         size.saturating_add(IDLE_RING + work * if place == 0 { LEADER_FACTOR } else { 1 })
@@ -272,7 +276,7 @@ impl<'a> Plan<'a> {
 
     fn decision(&self, ring: RingId, reason: Reason) -> Decision {
         let (committee, load, time) =
-            (self.committees[&ring], self.history.rings[&ring].load, self.situation.now);
+            (self.committees[&ring], self.history.rings[&ring].load(), self.situation.now);
         let expires = time + self.limits.period() * PATIENCE_PERIODS;
         let change = match reason {
             Reason::TooBusy | Reason::TooLarge => {

@@ -41,6 +41,8 @@ struct Model {
     unwilling: BTreeSet<ServerId>,
     /// Whether all of a ring's updates go to one file, so that a split shares out none.
     has_hot_file: bool,
+    /// In each period, each ring's rate is off by up to this many percent.
+    jitter_percent: u32,
     open: BTreeMap<RingId, Decision>,
     decided: Vec<Decision>,
     last_moved: BTreeMap<(RingId, SiteId), Time>,
@@ -87,6 +89,7 @@ impl Model {
             full: BTreeSet::new(),
             unwilling: BTreeSet::new(),
             has_hot_file: false,
+            jitter_percent: 0,
             open: BTreeMap::new(),
             decided: Vec::new(),
             last_moved: BTreeMap::new(),
@@ -141,9 +144,7 @@ impl Model {
         let is_liar = self.liars.contains(&member);
         let measure = |(id, committee): (&RingId, &Committee)| {
             let load = match story {
-                _ if !is_liar => {
-                    Load { updates_per_s: self.rates.get(id).unwrap_or(&0) * noise / 1000, bytes: 0 }
-                }
+                _ if !is_liar => Load { updates_per_s: self.rate_now(*id) * noise / 1000, bytes: 0 },
                 0 => Load::default(),
                 1 => Load { updates_per_s: u32::MAX, bytes: u64::MAX },
                 _ => Load { updates_per_s: 1500 * u32::from(committee.member(member).is_ok()), bytes: 0 },
@@ -158,6 +159,12 @@ impl Model {
         let free = |server| (server, if self.full.contains(&server) && !is_liar { 0 } else { 1 << 50 });
         let rings = self.committees.iter().map(measure).collect();
         Observation { rings, free_bytes: heard.into_iter().map(free).collect(), silent }
+    }
+
+    fn rate_now(&self, ring: RingId) -> u32 {
+        let draw = u32::from(Hash::of("jitter", &(ring, self.now)).0[0]);
+        let percent = 100 - self.jitter_percent + draw * 2 * self.jitter_percent / 255;
+        self.rates.get(&ring).unwrap_or(&0) * percent / 100
     }
 
     fn check(&self, decision: &Decision) {
@@ -250,14 +257,41 @@ fn uneven_load_is_evened_out_and_then_nothing_moves() {
             }
         }
         model.run(30);
-        // Site 3 has a seat in every ring with f = 2.
-        let busiest = (0..4).map(|group| model.updates_at(ServerId(8 * group + 3))).max().unwrap();
-        let even = model.rates.values().sum::<u32>() / 4;
-        assert!(busiest <= even + even / 5, "seed {seed}: {busiest} against {even}");
+        // Site 3 has a seat in every ring with f = 2. A ring's updates count twice for its leader.
+        let work = [3, 11, 19, 27].map(ServerId).map(|server| {
+            let led = model.committees.values().filter(|committee| committee.members[0].server == server);
+            model.updates_at(server)
+                + led.filter_map(|committee| model.rates.get(&committee.ring)).sum::<u32>()
+        });
+        let (busiest, even) = (work.into_iter().max().unwrap(), work.iter().sum::<u32>() / 4);
+        assert!(busiest <= even + even / 8, "seed {seed}: {busiest} against {even}");
         let decided = model.decided.len();
         model.run(30);
         assert_eq!(model.decided[decided..], [], "seed {seed}");
     }
+}
+
+#[test]
+fn many_small_rings_are_shared_with_an_idle_server() {
+    let mut model = Model::new(2, 0);
+    let first_group = model.committees.values().filter(|it| {
+        it.ring != RingId::CATALOG && it.members[0].server.0 < SITES && it.members[0].site != SiteId(3)
+    });
+    model.rates = first_group.map(|committee| (committee.ring, 200)).collect();
+    model.run(20);
+    let [old, new] = [3, 11].map(|server| model.updates_at(ServerId(server)));
+    assert!(old <= new + 600, "{old} against {new}");
+}
+
+#[test]
+fn load_that_jitters_about_a_steady_mean_moves_few_seats() {
+    let mut model = Model::new(2, 0);
+    model.rates = model.directory.rings.keys().skip(1).map(|ring| (*ring, 1000)).collect();
+    model.jitter_percent = 50;
+    model.run(10);
+    let decided = model.decided.len();
+    model.run(120);
+    assert!(model.decided.len() - decided <= 10, "{} after {decided}", model.decided.len() - decided);
 }
 
 #[test]
