@@ -1,6 +1,5 @@
 # Finite links and processors in the simulator
 
-**Status:** holds. The trials' figures below are of the protocol of that day.
 **Decided.** A simulated cluster can have links with a capacity and a queue (`sim/src/world/links/`), and processors that
 take time (`sim/src/world/processor/`). Both are off unless a `Shape` asks for them. Fourteen trials fill them
 (`sim/src/trial/congestion_table.rs`):
@@ -9,6 +8,8 @@ take time (`sim/src/world/processor/`). Both are off unless a `Shape` asks for t
 cargo xtask sim trials links: cores: clients: --seeds 3    # about 23 CPU-minutes
 cargo xtask sim trials "bulk copy at 100" --seed 0         # tells what happens
 ```
+
+**Status:** holds. The trials' figures below are of the protocol of that day.
 
 **The problem.** On real machines behind links of 500 Mbit/s, Keel could not save 150 MB: it filled the links with its own retries
 and deposed honest leaders. On a machine that was a little too small it collapsed in the same way. No test had seen either, because in the

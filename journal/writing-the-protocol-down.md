@@ -1,7 +1,8 @@
 # Writing the protocol down
 
 **Decided:** the rules of safety are numbered and argued on one page, a small model checks them exhaustively, and a fence outlasts a handover.
-**Status:** holds, with two gaps in recovery that the page names. **Code:** [docs/protocol.md](../docs/protocol.md), `spec/model.py`, `ring/src/fences.rs`.
+The certificate's format has a page from which a second verifier reads its types.
+**Status:** holds, with two gaps in recovery that the page names. **Code:** [docs/protocol.md](../docs/protocol.md), `spec/`, `ring/src/fences.rs`.
 
 **The problem.** The rules were spread over the heads of a dozen files, and no document named the PBFT paper. Nobody could check one against the other.
 
@@ -39,6 +40,16 @@ With every rule, no property fails in 84,476 states of three views, nor in 860,2
 - We tried the tree without a handover first, for plainer counterexamples. The run went from 9 s to almost 7 minutes, and we went back.
 
 The removals of H4, E2 and E4 are weak evidence: the stalls that they cause are checked by a direct condition on each state, and not by a search for progress.
+
+## The certificate's format
+
+A page of prose about bytes goes stale at the first new variant. So the types on [the page](../docs/certificate.md) are in a notation of a few lines, and the Python verifier reads them from the page. A test feeds it a sample
+of every record and command, so a change to the Rust fails until the page has it too. The checks themselves are prose on the page and code in the verifier, and 21 vectors hold the two verifiers together.
+
+The page is longer than we expected, because a split or a recovery carries an order, an order may hold any of the catalog's records, and Borsh cannot skip a value that it does not know. An order that was signed as
+opaque bytes would cut the types by a third. We did not change that. The page and the verifier have one author, who had read the Rust, so it is not yet shown that a stranger could write a verifier from the page alone.
+
+Reading the types for the page showed that a new field had made them recursive: a succession held a mandate, which held the catalog's successions. One frame could then have overflowed a server's stack. Those successions now stay encoded.
 
 ## Events as an enum
 

@@ -1,7 +1,9 @@
 //! A project that outgrows its ring, against real servers under writes.
 
+use std::process::Command;
+
 use keel_client::{Pick, Recency};
-use keel_proof::{Key, Right, SecretKey};
+use keel_proof::{Hash, Key, Right, SecretKey};
 
 use crate::harness::{Cluster, eventually, fails, succeeds};
 use crate::projects::Shell;
@@ -79,6 +81,10 @@ fn certificates_reach_every_ring(cluster: &Cluster) {
     for address in ["keel://demo/dir/a", "keel://demo/dir/z", "keel://demo/zebra"] {
         succeeds(&mut cluster.keel(&["certificate", "export", address, "proof"]));
         succeeds(&mut cluster.keel(&["certificate", "check", "proof", "--local", "source"]));
+        let mut python = Command::new("python3");
+        python.arg(concat!(env!("CARGO_MANIFEST_DIR"), "/../../spec/verify_certificate.py"));
+        python.arg(cluster.folder().join("proof")).arg(cluster.profile().directory().cluster.to_string());
+        assert!(succeeds(&mut python).contains(&Hash::of_bytes(b"text").to_string()));
     }
     let verified = succeeds(&mut cluster.keel(&["verify", "-r", "keel://demo"]));
     assert_eq!(verified.matches("signed by").count(), 3, "{verified}");

@@ -7,3 +7,4 @@ mod freshness;
 mod lineage;
 mod lookups;
 mod seals;
+mod vectors;

@@ -16,7 +16,9 @@ use keel_proof::{Hash, encode};
 trait Sample: BorshSerialize + BorshDeserialize + Debug {}
 impl<T: BorshSerialize + BorshDeserialize + Debug> Sample for T {}
 
-struct Pins(String);
+/// The lines of `pinned.txt`, and each sample's name and bytes.
+#[derive(Default)]
+struct Pins(String, Vec<(String, Vec<u8>)>);
 
 impl Pins {
     fn structure<T: Sample>(&mut self, sample: T) {
@@ -46,15 +48,37 @@ impl Pins {
         let bytes = encode(sample);
         assert_eq!(encode(&borsh::from_slice::<T>(&bytes).unwrap()), bytes, "{name}");
         writeln!(self.0, "{name} {} {}", bytes.len(), &Hash::of_bytes(&bytes).to_string()[..16]).unwrap();
+        self.1.push((name.into(), bytes));
     }
 }
 
 #[test]
 fn every_kind_has_its_pinned_bytes() {
-    let mut pins = Pins(format!("version {}\n", keel_wire::VERSION));
+    let mut pins = Pins(format!("version {}\n", keel_wire::VERSION), Vec::new());
     messages::pin(&mut pins);
     records::pin(&mut pins);
     let pinned = include_str!("pinned.txt");
     let changed = Vec::from_iter(pins.0.lines().filter(|line| !pinned.lines().any(|it| it == *line)));
     assert!(pins.0 == pinned, "pinned.txt differs. It lacks these lines:\n{}", changed.join("\n"));
+}
+
+/// A certificate file can hold an order, and so any command or record.
+#[test]
+fn the_page_on_certificates_describes_every_type_that_one_can_hold() {
+    const KINDS: [&str; 7] = ["Voucher", "Version", "Succession", "Command", "Record", "Change", "Progress"];
+    let mut pins = Pins::default();
+    messages::pin(&mut pins);
+    records::pin(&mut pins);
+    let mut script = "from verify_certificate import decode\n".to_owned();
+    for (name, bytes) in &pins.1 {
+        if let Some(kind) = name.split("::").next().filter(|kind| KINDS.contains(kind)) {
+            writeln!(script, "print({name:?}); decode({kind:?}, bytes({bytes:?}))").unwrap();
+        }
+    }
+    let spec = concat!(env!("CARGO_MANIFEST_DIR"), "/../../spec");
+    let python =
+        std::process::Command::new("python3").args(["-c", &script]).current_dir(spec).output().unwrap();
+    let last = String::from_utf8_lossy(&python.stdout).lines().last().unwrap_or_default().to_owned();
+    let why = String::from_utf8_lossy(&python.stderr);
+    assert!(python.status.success(), "bring {last} up to date in docs/certificate.md: {why}");
 }

@@ -1,0 +1,279 @@
+//! The test vectors of `docs/certificate.md`. This file makes them, and runs both verifiers on each.
+//!
+//! If a format has changed on purpose, run the tests with `KEEL_WRITE_VECTORS=1`, and bring the page up to date.
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::{fs, process};
+
+use keel_proof::balance::{Change, Decision, DecisionProof, Limits, Load, Policy, Reason, Status};
+use keel_proof::catalog::{Announcement, Fact, Project, Record};
+use keel_proof::content::Content;
+use keel_proof::map::MemoryNodes;
+use keel_proof::state::State;
+use keel_proof::*;
+
+use crate::fixture::{committee, head, key, version};
+
+const PATH: &str = "notes.txt";
+
+/// The seeds of the first administrator's key, and of its successor's.
+const FOUNDER: u32 = 50;
+const SUCCESSOR: u32 = 51;
+
+fn root() -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join("../..")
+}
+
+fn administrators(seed: u32) -> Administrators {
+    Administrators { keys: [key(seed).public()].into(), threshold: 1 }
+}
+
+fn founding() -> Founding {
+    let members = committee(1).members;
+    let site = |member: &Member| Site {
+        id: member.site,
+        name: format!("site-{}", member.site),
+        round_trips_ms: Vec::new(),
+    };
+    let server = |member: &Member| Server {
+        id: member.server,
+        name: format!("server-{}", member.server),
+        site: member.site,
+        role: Role::Primary,
+        address: format!("keel{}.example:7400", member.server),
+        identity: member.identity,
+    };
+    Founding {
+        name: "example".into(),
+        time: Time(1),
+        administrators: administrators(FOUNDER),
+        sites: members.iter().map(site).collect(),
+        servers: members.iter().map(server).collect(),
+        rings: [0, 1]
+            .map(|ring| RingPlan { ring: RingId(ring), appointment: None, members: members.clone() })
+            .into(),
+    }
+}
+
+fn founders(ring: usize) -> Committee {
+    founding().rings[ring].committee(founding().cluster())
+}
+
+fn project() -> Project {
+    Project::new(RingId(1), "demo", SiteId(0), 1, key(60).public(), 0)
+}
+
+/// Three members vote in view 2. Each signs the vote at another place in a tree of three statements.
+fn quorum(committee: &Committee, phase: Phase, head: Head) -> Certificate {
+    let statement = committee.statement(Claim::Vote(phase, head.ballot(View(2))));
+    let vote = |(place, member): (usize, &Member)| {
+        let mut leaves = [1, 2, 3].map(|byte| Hash([byte; 32]));
+        leaves[place] = statement.digest();
+        let (root, mut paths) = merkle_paths(&leaves);
+        let voting = (0..10).map(key).find(|key| key.public() == member.voting).unwrap();
+        (member.server, Seal { path: paths.remove(place), signature: voting.sign(&root) })
+    };
+    let votes = committee.members.iter().take(3).enumerate().map(vote).collect();
+    Certificate(Arc::new(Quorum { phase, view: View(2), head, votes }))
+}
+
+/// A certified answer from a state that has these versions, oldest first.
+fn answer(committee: &Committee, versions: Vec<(Key, Version)>, query: Query) -> Answer {
+    let mut changes = State::empty(Arc::new(MemoryNodes::default())).change();
+    for (key, version) in versions {
+        let previous = changes.latest(&key).unwrap();
+        changes.add_version(&key, previous.as_ref(), &version).unwrap();
+    }
+    let state = changes.finish().unwrap();
+    let certificate = quorum(committee, Phase::Commit, Head { root: state.root(), ..head(committee) });
+    Answer { successions: Vec::new(), certificate, proof: state.prove(&committee.range, &query).unwrap().1 }
+}
+
+fn fact(record: Record) -> Fact {
+    let version = Version { metadata: record.to_metadata(), ..version(1, true) };
+    let answer = answer(&founders(0), vec![(record.key(), version)], Query::Latest(record.key()));
+    Fact { path: record.key().path, answer }
+}
+
+/// The project has enough other files for its section to need a branch.
+fn voucher(committee: &Committee, successions: Vec<Succession>, number: u64) -> Voucher {
+    let (file, number) = (Key::new(project().id, PATH), VersionNumber(number));
+    let others = (0..17).map(|n| (Key::new(file.project, format!("data/{n}")), version(1, false)));
+    let drafts = [(1, "first draft"), (2, "second draft")].map(|(number, text)| {
+        (file.clone(), Version { content: Some(Content::of_chunk(text.as_bytes())), ..version(number, true) })
+    });
+    let answer = answer(committee, others.chain(drafts).collect(), Query::Version(file, number));
+    let (project, answer) = (fact(Record::Project(project())), Answer { successions, ..answer });
+    Voucher { founding: founding(), project, ring: None, path: PATH.into(), number, answer }
+}
+
+fn plain() -> Voucher {
+    voucher(&founders(1), Vec::new(), 2)
+}
+
+fn changed(change: impl FnOnce(&mut Voucher)) -> Voucher {
+    let mut voucher = plain();
+    change(&mut voucher);
+    voucher
+}
+
+fn with_votes(change: impl FnOnce(&mut Quorum)) -> Voucher {
+    changed(|voucher| change(Arc::make_mut(&mut voucher.answer.certificate.0)))
+}
+
+fn handover(from: &Committee, successors: &[Committee], split: Option<Box<Mandate>>) -> Succession {
+    let last = Head { handover: Some(Head::digest_of_successors(successors)), ..head(from) };
+    Succession::Handover {
+        certificate: quorum(from, Phase::Commit, last),
+        successors: successors.into(),
+        split,
+    }
+}
+
+fn order(command: Command, signer: u32) -> Order {
+    Order::new(founding().cluster(), command).signed_by(&key(signer))
+}
+
+fn mandate(rotations: Vec<Order>, order: Order) -> Box<Mandate> {
+    Box::new(Mandate::new(founding().charter(), rotations, order))
+}
+
+/// The ring's second epoch, in which a member has a new key.
+fn rekeyed() -> Committee {
+    let mut next = founders(1).successor(View(2));
+    next.members[0].voting = key(9).public();
+    next
+}
+
+/// The ring learns of a new administrator, and is then recovered. `signer` signs the recovery.
+fn recovered(signer: u32) -> Voucher {
+    let record = (VersionNumber(1), Record::Administrators(administrators(SUCCESSOR)));
+    let rotation = order(Command::Publish(vec![record]), FOUNDER).signed_by(&key(SUCCESSOR));
+    let informed = Committee { appointment: Some(rotation.digest()), ..rekeyed() };
+    let next = Committee { recovered_from: Some(head(&informed).hash()), ..informed.successor(View(0)) };
+    let command = Command::Recover { last: head(&informed).into(), next: next.clone().into() };
+    let recovery = mandate(Vec::from_iter((signer == SUCCESSOR).then_some(rotation)), order(command, signer));
+    voucher(&next, vec![handover(&founders(1), &[informed], None), Succession::Recovery(recovery)], 2)
+}
+
+fn split() -> Split {
+    Split { ring: RingId(1), range: founders(1).range, at: None, expires: Time(2000) }
+}
+
+/// The file is in the ring that splits off, which is half 1.
+fn after_split(mandate: Option<Box<Mandate>>, half: usize) -> Voucher {
+    let halves = founders(1).halves(&Key::new(project().id, "m"), View(2)).unwrap();
+    voucher(&halves[half], vec![handover(&founders(1), &halves, mandate)], 2)
+}
+
+fn ordered_split(signer: u32) -> Option<Box<Mandate>> {
+    Some(mandate(Vec::new(), order(Command::Split(split()), signer)))
+}
+
+fn decided_split(status: Status) -> Option<Box<Mandate>> {
+    let policy = Policy { catalog: founders(0), paused: false, limits: Limits::default(), except: [].into() };
+    let (change, reason, load) = (Change::Split(split()), Reason::TooBusy, Load::default());
+    let decision = fact(Record::Decision(Decision { change, reason, load, time: Time(1000), status }));
+    let mut mandate = mandate(
+        Vec::new(),
+        order(Command::Publish(vec![(VersionNumber(0), Record::Policy(policy))]), FOUNDER),
+    );
+    mandate.decision = Some(DecisionProof::new(Command::Split(split()), decision.answer).into());
+    Some(mandate)
+}
+
+fn valid() -> Vec<(&'static str, Voucher)> {
+    let announcement = fact(Record::Announcement(Announcement { committee: rekeyed(), cuts: Vec::new() }));
+    vec![
+        ("plain", plain()),
+        ("old-version", voucher(&founders(1), Vec::new(), 1)),
+        ("announced", Voucher { ring: Some(announcement), ..voucher(&rekeyed(), Vec::new(), 2) }),
+        ("recovered", recovered(SUCCESSOR)),
+        ("ordered-split", after_split(ordered_split(FOUNDER), 1)),
+        ("decided-split", after_split(decided_split(Status::Open), 1)),
+    ]
+}
+
+/// With the reason that the Python verifier must give.
+fn invalid() -> Vec<(&'static str, &'static str, Voucher)> {
+    let prepares = quorum(&founders(1), Phase::Prepare, plain().answer.certificate.head.clone());
+    let mut misnamed = handover(&founders(1), &[founders(1).successor(View(2))], None);
+    if let Succession::Handover { successors, .. } = &mut misnamed {
+        *successors = vec![rekeyed()];
+    }
+    vec![
+        ("other-cluster", "another cluster", changed(|voucher| voucher.founding.time = Time(2))),
+        ("prepares", "not commit votes", changed(|voucher| voucher.answer.certificate = prepares)),
+        ("too-few-votes", "too few votes", with_votes(|quorum| quorum.votes.truncate(2))),
+        ("repeated-vote", "repeated", with_votes(|quorum| quorum.votes[1] = quorum.votes[0].clone())),
+        ("altered-head", "signature is wrong", with_votes(|quorum| quorum.head.time = Time(0))),
+        ("other-path", "no such version", changed(|voucher| voucher.path = "other.txt".into())),
+        ("future-version", "no such version", changed(|voucher| voucher.number = VersionNumber(3))),
+        ("missing-node", "lacks a node", changed(|voucher| _ = voucher.answer.proof.0.pop())),
+        ("unproven-epoch", "do not lead", voucher(&rekeyed(), Vec::new(), 2)),
+        ("other-successors", "other successors", voucher(&rekeyed(), vec![misnamed], 2)),
+        ("retired-administrator", "were replaced", recovered(FOUNDER)),
+        ("unordered-split", "only an ordered split", after_split(None, 1)),
+        ("strangers-split", "too few administrators", after_split(ordered_split(SUCCESSOR), 1)),
+        ("abandoned-split", "did not decide", after_split(decided_split(Status::Abandoned), 1)),
+        ("wrong-half", "outside the ring's range", after_split(ordered_split(FOUNDER), 0)),
+    ]
+}
+
+/// Returns whether Keel's verifier accepts the vector, and what the Python verifier did.
+fn verdicts(name: &str, voucher: &Voucher) -> (bool, process::Output) {
+    let (file, cluster) = (root().join(format!("spec/vectors/{name}.cert")), founding().cluster());
+    if std::env::var_os("KEEL_WRITE_VECTORS").is_some() {
+        fs::write(&file, voucher.to_text()).unwrap();
+    }
+    assert!(fs::read_to_string(&file).unwrap() == voucher.to_text(), "the bytes of {name} have changed");
+    let mut python = process::Command::new("python3");
+    python.arg(root().join("spec/verify_certificate.py")).arg(file).arg(cluster.to_string());
+    let is_accepted = voucher.founding.cluster() == cluster && Verifier::default().voucher(voucher).is_ok();
+    (is_accepted, python.output().expect("the tests need python3"))
+}
+
+#[test]
+fn both_verifiers_accept_each_valid_vector() {
+    for (name, voucher) in valid() {
+        let (is_accepted, python) = verdicts(&format!("valid-{name}"), &voucher);
+        assert!(is_accepted && python.status.success(), "{name}: {python:?}");
+        let text = if voucher.number.0 == 1 { "first draft" } else { "second draft" };
+        let root = Hash::of_bytes(text.as_bytes()).to_string();
+        assert!(String::from_utf8_lossy(&python.stdout).contains(&root), "{name}: {python:?}");
+    }
+}
+
+#[test]
+fn both_verifiers_refuse_each_invalid_vector() {
+    for (name, reason, voucher) in invalid() {
+        let (is_accepted, python) = verdicts(&format!("invalid-{name}"), &voucher);
+        assert!(!is_accepted && !python.status.success(), "{name}: {python:?}");
+        assert!(String::from_utf8_lossy(&python.stderr).contains(reason), "{name}: {python:?}");
+    }
+}
+
+#[test]
+fn the_page_shows_the_true_values_of_its_example() {
+    let certificate = plain().answer.certificate;
+    let statement = founders(1).statement(Claim::Vote(Phase::Commit, certificate.ballot()));
+    let (bytes, (_, seal)) = (hex::encode(encode(&statement)), &certificate.votes[0]);
+    let values = [
+        ("cluster's id", founding().cluster().to_string()),
+        ("project's id", format!("{:032x}", project().id.0)),
+        ("head's root", certificate.head.root.to_string()),
+        ("head's hash", certificate.head.hash().to_string()),
+        ("statement", bytes[..64].into()),
+        ("", bytes[64..132].into()),
+        ("", bytes[132..].into()),
+        ("its hash", statement.digest().to_string()),
+        ("the last x", seal.path.root(&statement.digest()).to_string()),
+        ("voting key", founders(1).members[0].voting.to_string()),
+        ("signature", hex::encode(&seal.signature.0[..32])),
+        ("", hex::encode(&seal.signature.0[32..])),
+    ];
+    let example = values.map(|(name, value)| format!("{name:14}{value}\n")).concat();
+    let page = fs::read_to_string(root().join("docs/certificate.md")).unwrap();
+    assert!(page.contains(&example), "docs/certificate.md should show:\n{example}");
+}

@@ -1,0 +1,327 @@
+#!/usr/bin/env python3
+"""Checks a file from `keel certificate export`, with none of Keel's code. The steps are those of docs/certificate.md.
+
+    python3 spec/verify_certificate.py FILE CLUSTER_ID
+
+It prints what the file proves, as JSON, or exits with 1 and the reason.
+"""
+
+import json
+import re
+import sys
+from pathlib import Path
+from types import SimpleNamespace
+
+from primitives import blake3, decode_point, has_small_order, is_signed
+
+PAGE = Path(__file__).parent.parent / "docs" / "certificate.md"
+NUMBERS = {"u8": 1, "u16": 2, "u32": 4, "u64": 8, "u128": 16}
+ARRAYS = {"Hash": 32, "PublicKey": 32, "Signature": 64}
+FILES, HISTORY = 1, 2
+
+
+class Invalid(Exception):
+    pass
+
+
+def require(holds, otherwise):
+    if not holds:
+        raise Invalid(otherwise)
+
+
+def read_types():
+    """Maps a structure's name, or an enum's name and tag such as "Record/3", to its variant's name and its fields."""
+    text = "".join(re.findall(r"```types\n(.*?)```", PAGE.read_text(), re.DOTALL))
+    definitions = re.findall(r"^([\w/]+) +(\w*) *=(.*(?:\n +.*)*)", text, re.MULTILINE)
+    return {name: (variant, [it.split(":") for it in fields.split()]) for name, variant, fields in definitions}
+
+
+TYPES = read_types()
+
+
+class Reader:
+    def __init__(self, data):
+        self.data, self.at = data, 0
+
+    def take(self, count):
+        self.at += count
+        require(self.at <= len(self.data), "the bytes end too soon")
+        return self.data[self.at - count : self.at]
+
+    def read(self, kind):
+        """A structure's value has its fields, its `variant`, and its encoding as `raw`. A String stays as bytes."""
+        if kind in NUMBERS:
+            return int.from_bytes(self.take(NUMBERS[kind]), "little")
+        if kind in ARRAYS:
+            return self.take(ARRAYS[kind])
+        if kind in ("Bytes", "String"):
+            return self.take(self.read("u32"))
+        if kind == "bool":
+            flag = self.read("u8")
+            require(flag <= 1, "a flag is neither 0 nor 1")
+            return flag == 1
+        if kind.endswith("?"):
+            return self.read(kind[:-1]) if self.read("bool") else None
+        if kind.startswith("["):
+            return [self.read(kind[1:-1]) for _ in range(self.read("u32"))]
+        start = self.at
+        kind = kind if kind in TYPES else f"{kind}/{self.read('u8')}"
+        require(kind in TYPES, f"there is no type {kind}")
+        variant, fields = TYPES[kind]
+        values = {name: self.read(kind) for name, kind in fields}
+        return SimpleNamespace(**values, variant=variant, raw=self.data[start : self.at])
+
+
+def decode(kind, data):
+    reader = Reader(data)
+    value = reader.read(kind)
+    require(reader.at == len(data), f"a {kind} has bytes to spare")
+    return value
+
+
+def H(domain, data):
+    return blake3(data, key=domain.encode().ljust(32, b"\0"))
+
+
+def little(number, size):
+    return number.to_bytes(size, "little")
+
+
+def encode_list(items):
+    return little(len(items), 4) + b"".join(item.raw for item in items)
+
+
+def bounds(key_range):
+    return [(key.project, key.path) for key in (key_range.start, key_range.end)]
+
+
+def check_file(text, cluster):
+    """Step 1."""
+    words = text.split()
+    require(words[:3] == ["keel", "certificate", "1"], "it is not a certificate of format 1")
+    data = bytes.fromhex("".join(words[3:]))
+    require(blake3(data[:-8])[:8] == data[-8:], "the checksum is wrong")
+    voucher = decode("Voucher", data[:-8])
+    founding = voucher.founding
+    charter = founding.administrators.raw + H("keel/layout/1", founding.raw)
+    require(H("keel/founding/1", charter) == cluster, "it is from another cluster")
+
+    founders = {plan.ring: planned_committee(cluster, plan) for plan in founding.rings}
+    record = check_fact(founders[0], voucher.project)
+    require(record.variant == "Project", "the project's record is of another kind")
+    if voucher.ring:
+        ring = check_fact(founders[0], voucher.ring)
+        require(ring.variant in ("Announcement", "Ring"), "the ring's record is of another kind")
+        start = ring.committee if ring.variant == "Announcement" else planned_committee(cluster, ring.plan)
+    else:
+        start = founders.get(voucher.answer.certificate.head.ring % 2**32)
+        require(start, "no such ring was founded")
+    check_answer(start, voucher.answer.successions, voucher.answer.certificate)
+    version = look_up(voucher.answer, record.project.id, voucher.path, voucher.number)
+    content = version.content
+    return {
+        "project": record.project.name.decode(),
+        "path": voucher.path.decode(),
+        "version": version.number,
+        "author": version.author.hex(),
+        "time_us": version.time,
+        "content": content and {"size": content.size, "root": content.root.hex(), "depth": content.depth},
+    }
+
+
+def planned_committee(cluster, plan):
+    start, end = (little(ring << 96, 16) + little(0, 4) for ring in (plan.ring, plan.ring + 1))
+    appointment = b"\1" + plan.appointment if plan.appointment else b"\0"
+    fields = [cluster, little(plan.ring, 8), bytes(8), start, end, bytes(8), b"\0", appointment]
+    return decode("Committee", b"".join(fields) + encode_list(plan.members))
+
+
+def check_fact(catalog, fact):
+    """Step 2."""
+    check_answer(catalog, fact.answer.successions, fact.answer.certificate)
+    return record_in(look_up(fact.answer, 0, fact.path))
+
+
+def record_in(version):
+    labels = {label.name: label.value for label in version.metadata}
+    require(b"record" in labels, "a file of the catalog has no record")
+    return decode("Record", labels[b"record"])
+
+
+def check_answer(start, successions, certificate):
+    """Step 3. Returns the last committee."""
+    committees, child = [start], None
+
+    def turn_to(ring):
+        if committees[-1].ring != ring:
+            require(child and child.ring == ring, "the epochs do not lead to the ring")
+            committees[-1] = child
+
+    for succession in successions:
+        if succession.variant == "Handover":
+            ring, epoch = succession.certificate.head.ring, succession.certificate.head.epoch
+        else:
+            command = succession.mandate.order.command
+            require(command.variant == "Recover", "a recovery has some other order")
+            ring, epoch = command.next.ring, max(command.next.epoch - 1, 0)
+        if epoch >= committees[-1].epoch:
+            turn_to(ring)
+            successor, *others = check_succession(committees[-1], succession)
+            committees.append(successor)
+            child = others[0] if others else None
+    turn_to(certificate.head.ring)
+    of_epoch = [committee for committee in committees if committee.epoch == certificate.head.epoch]
+    require(of_epoch, "the epochs do not lead to the certificate's")
+    check_certificate(of_epoch[0], certificate)
+    return committees[-1]
+
+
+def check_certificate(committee, certificate):
+    """Step 4."""
+    head, keys = certificate.head, {member.server: member.voting for member in committee.members}
+    require(certificate.phase == 1, "the votes are not commit votes")
+    for field in ("cluster", "ring", "epoch", "range"):
+        require(getattr(head, field) == getattr(committee, field), f"a head's {field} is not its committee's")
+    signers = [vote.server for vote in certificate.votes]
+    require(signers == sorted(set(signers) & set(keys)), "a signer is repeated, out of order, or no member")
+    require(len(signers) >= (len(committee.members) - 1) // 3 * 2 + 1, "there are too few votes")
+
+    statement = head.cluster + little(head.ring, 8) + little(head.epoch, 8) + b"\0\1"
+    statement += little(certificate.view, 8) + little(head.height, 8) + H("keel/head/1", head.raw)
+    for vote in certificate.votes:
+        require(len(vote.path) <= 24, "a vote's path is too long")
+        x = H("keel/list/leaf/1", H("keel/statement/1", statement))
+        for sibling in vote.path:
+            x = H("keel/list/inner/1", sibling.hash + x if sibling.variant == "Left" else x + sibling.hash)
+        require(is_signed(keys[vote.server], x, vote.signature), "a vote's signature is wrong")
+
+
+def look_up(answer, project, path, number=None):
+    """Step 5. With no number, it returns the latest version."""
+    head = answer.certificate.head
+    start, end = bounds(head.range)
+    require(start <= (project, path) < end, "the key is outside the ring's range")
+    nodes = {H("keel/node/1", node): node for node in answer.proof}
+
+    def find(root, key):
+        require(root in nodes, "the proof lacks a node")
+        node, entries = Reader(nodes[root]), []
+        level, _serial, _section = node.read("u8"), node.read("u64"), node.take(node.read("u8"))
+        while node.at < len(node.data):
+            key_length, value_length = node.read("u16"), node.read("u16")
+            entries.append((node.take(key_length), node.take(value_length)))
+        if level == 0:
+            require(key in dict(entries), "the state has no such version")
+            return dict(entries)[key]
+        require(entries, "a branch is empty")
+        return find([value for index, (least, value) in enumerate(entries) if index == 0 or least <= key][-1], key)
+
+    def get(part, key):
+        return decode("Version", find(find(head.root, b"\3" + project.to_bytes(16, "big") + bytes([part])), key))
+
+    latest = get(FILES, path)
+    if number in (None, latest.number):
+        return latest
+    require(1 <= number < latest.number, "the state has no such version")
+    return get(HISTORY, bytes(byte + 1 for byte in path) + b"\0" + (2**64 - 1 - number).to_bytes(8, "big"))
+
+
+def check_succession(present, succession):
+    """Step 6. Returns the successors."""
+    if succession.variant == "Handover":
+        successors = succession.successors
+        check_certificate(present, succession.certificate)
+        named = H("keel/successors/1", encode_list(successors))
+        require(succession.certificate.head.handover == named, "a handover names other successors")
+        split = succession.split
+    else:
+        command = check_mandate(present, succession.mandate)
+        require(command.variant == "Recover", "a recovery has some other order")
+        last, successors, split = command.last, [command.next], None
+        require(command.next.recovered_from == H("keel/head/1", last.raw), "a recovery names another head")
+        require(last.epoch <= present.epoch and (last.ring - present.ring) % 2**32 == 0, "its head does not fit")
+    require(len(successors) == (2 if split else 1), "only an ordered split has two successors")
+    first, members = successors[0], successors[0].members
+    if split:
+        check_split(present, check_mandate(present, split), *successors)
+    else:
+        require((first.cluster, first.range) == (present.cluster, present.range), "an epoch changes its ring's range")
+    require((first.ring, first.epoch) == (present.ring, present.epoch + 1), "a successor is not the next epoch")
+    require(len(members) in (4, 7, 10), "a ring must have 4, 7 or 10 members")
+    for field in ("server", "site", "voting"):
+        require(len({getattr(it, field) for it in members}) == len(members), f"two members share a {field}")
+    points = filter(None, (decode_point(member.voting) for member in members))
+    require(not any(map(has_small_order, points)), "anyone could sign with a member's key")
+    return successors
+
+
+def check_split(present, command, lower, upper):
+    is_ours = command.variant == "Split" and (command.split.ring, command.split.range) == (present.ring, present.range)
+    require(is_ours, "the order is not for this split")
+    (start, end), (at, _) = bounds(present.range), bounds(upper.range)
+    require(start < at < end and len(at[1]) <= 1024, "a split's boundary is outside its ring")
+    require((bounds(lower.range), bounds(upper.range)) == ([start, at], [at, end]), "the halves are not the ring")
+    branch = int.from_bytes(H("keel/offshoot/1", little(present.ring, 8) + present.range.raw)[:4], "big")
+    require(upper.ring == max(branch, 1) << 32 | present.ring % 2**32, "the new ring has the wrong number")
+    expected = (present.cluster, present.epoch + 1, upper.first_view, None, present.appointment, present.members)
+    for half in (lower, upper):
+        found = (half.cluster, half.epoch, half.first_view, half.recovered_from, half.appointment, half.members)
+        require(found == expected, "a split changes more than the range")
+
+
+def check_mandate(present, mandate):
+    """Step 7. Returns the command."""
+
+    def digest(order):
+        return H("keel/order/1", order.cluster + order.command.raw)
+
+    def check_order(administrators, order):
+        require(order.cluster == present.cluster and len(order.signatures) <= 64, "an order is malformed")
+        first = {it.key: it.signature for it in reversed(order.signatures) if it.key in administrators.keys}
+        require(len(first) >= max(administrators.threshold, 1), "too few administrators signed an order")
+        require(all(is_signed(key, digest(order), first[key]) for key in first), "an order's signature is wrong")
+
+    require(H("keel/founding/1", mandate.charter.raw) == present.cluster, "a mandate is from another cluster")
+    require(present.appointment in [None, *map(digest, mandate.rotations)], "the administrators were replaced")
+    administrators = mandate.charter.administrators
+    for number, rotation in enumerate(mandate.rotations, 1):
+        check_order(administrators, rotation)
+        published = first_published(rotation, "Administrators")
+        require(published.replaces == number, "a change of administrators is out of place")
+        administrators = published.record.administrators
+        check_order(administrators, rotation)
+    check_order(administrators, mandate.order)
+    if mandate.decision:
+        return check_decision(first_published(mandate.order, "Policy").record, mandate.decision)
+    return mandate.order.command
+
+
+def first_published(order, variant):
+    records = order.command.records if order.command.variant == "Publish" else []
+    matches = [it for it in records if it.record.variant == variant]
+    require(matches, f"an order publishes no {variant} record")
+    return matches[0]
+
+
+def check_decision(policy, decision):
+    require(not policy.paused and decision.command.variant == "Split", "the policy does not allow this")
+    successions = decode("[Succession]", decision.successions)
+    nested = [it.split if it.variant == "Handover" else it.mandate.decision for it in successions]
+    require(not any(nested), "the catalog's own epochs rest on a split or a decision")
+    catalog = check_answer(policy.catalog, successions, decision.certificate)
+    require(catalog.epoch == decision.certificate.head.epoch, "a decision is from a past epoch of the catalog")
+    branch, founded = divmod(decision.command.split.ring, 2**32)
+    path = f"balance/decisions/{founded}" + (f"-{branch:08x}" if branch else "")
+    record = record_in(look_up(decision, 0, path.encode()))
+    is_open = record.variant == "Decision" and record.status == 0 and record.change.variant == "Split"
+    require(is_open and record.change.split == decision.command.split, "the catalog did not decide this")
+    return decision.command
+
+
+if __name__ == "__main__":
+    if len(sys.argv) != 3:
+        sys.exit(__doc__)
+    try:
+        print(json.dumps(check_file(Path(sys.argv[1]).read_text(), bytes.fromhex(sys.argv[2]))))
+    except (Invalid, OSError, ValueError) as why:
+        sys.exit(f"{sys.argv[1]} proves nothing: {why}")
