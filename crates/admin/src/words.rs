@@ -1,12 +1,29 @@
-//! Rings, progress and evidence as a person reads them, in a terminal or in a browser.
+//! Times, rings, progress and evidence as a person reads them, in a terminal or in a browser.
 
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
+use keel_client::Certified;
 use keel_proof::balance::{Change, Decision, Policy, Reason, Status};
-use keel_proof::{Ballot, Claim, Directory, Evidence, RingId};
+use keel_proof::{Ballot, Claim, Directory, Evidence, RingId, ServerId, Time};
 use keel_wire::admin::Space;
 
 use crate::{Progress, Stage};
+
+/// The last second of the year 9999, where the date format ends.
+const END_OF_DATES: Duration = Duration::from_secs(253_402_300_799);
+
+pub fn date(time: Time) -> String {
+    humantime::format_rfc3339_seconds(UNIX_EPOCH + time.since(Time(0)).min(END_OF_DATES)).to_string()
+}
+
+/// The sites whose members signed.
+pub fn signers<T>(directory: &Directory, evidence: &Certified<T>) -> Vec<String> {
+    let site = |id: &ServerId| match directory.servers.get(id) {
+        Some(server) => directory.site_name(server.site),
+        None => format!("server {id}"),
+    };
+    evidence.certificate.votes.iter().map(|(server, _)| site(server)).collect()
+}
 
 pub fn size(bytes: u64) -> String {
     bytesize::ByteSize(bytes).display().si().to_string()

@@ -2,10 +2,13 @@
 
 mod commands;
 
+use std::fs;
 use std::io::Write;
+use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anstream::eprintln;
+use anyhow::Context;
 use clap::{CommandFactory, Parser, Subcommand};
 
 #[global_allocator]
@@ -28,12 +31,18 @@ enum Command {
     #[command(flatten)]
     Operator(commands::admin::Command),
     S3(commands::s3::Args),
+    Web(commands::web::Args),
     Demo(commands::demo::Args),
     Serve(commands::serve::Args),
     /// Print a script that makes your shell complete keel's commands.
     #[command(after_help = "Example:\n  source <(keel completions bash)")]
     Completions {
         shell: clap_complete::Shell,
+    },
+    /// Write a manual page for each command into a folder.
+    #[command(after_help = "Example:\n  keel manual ~/.local/share/man/man1")]
+    Manual {
+        folder: PathBuf,
     },
 }
 
@@ -43,6 +52,7 @@ fn main() -> ExitCode {
         Command::User(command) => commands::user::run(&command, &options),
         Command::Operator(command) => commands::admin::run(&command, &options),
         Command::S3(args) => commands::s3::run(&args, &options),
+        Command::Web(args) => commands::web::run(&args, &options),
         Command::Demo(args) => commands::demo::run(&args),
         Command::Serve(args) => commands::serve::run(&args),
         Command::Completions { shell } => {
@@ -50,6 +60,10 @@ fn main() -> ExitCode {
             clap_complete::generate(shell, &mut Cli::command(), "keel", &mut script);
             Ok(commands::user::exit::report(std::io::stdout().write_all(&script).map_err(Into::into), false))
         }
+        Command::Manual { folder } => fs::create_dir_all(&folder)
+            .and_then(|()| clap_mangen::generate_to(Cli::command(), &folder))
+            .map(|()| ExitCode::SUCCESS)
+            .with_context(|| format!("cannot write in {}", folder.display())),
     };
     result.unwrap_or_else(|error| {
         eprintln!("keel: {error:#}");

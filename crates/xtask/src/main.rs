@@ -1,7 +1,7 @@
 //! The project's own chores, run as `cargo xtask`.
 
 mod mutants;
-mod s3;
+mod python;
 mod spec;
 
 use std::path::{Path, PathBuf};
@@ -21,6 +21,12 @@ enum Task {
         #[arg(trailing_var_arg = true, allow_hyphen_values = true)]
         arguments: Vec<String>,
     },
+    /// Drive the web site with Chromium. Further arguments go to pytest.
+    #[command(disable_help_flag = true)]
+    Web {
+        #[arg(trailing_var_arg = true, allow_hyphen_values = true)]
+        arguments: Vec<String>,
+    },
     /// Run the simulator: `--seeds N` for many seeds, or `--seed S` to replay one.
     #[command(disable_help_flag = true)]
     Sim {
@@ -37,6 +43,7 @@ enum Task {
 fn main() -> anyhow::Result<()> {
     match Task::parse() {
         Task::Check => {
+            python::require_browser()?;
             cargo("fmt --all --check", &[])?;
             let model = std::thread::spawn(spec::check_model);
             cargo("clippy --workspace --all-targets --locked -- -D warnings", &[])?;
@@ -46,9 +53,11 @@ fn main() -> anyhow::Result<()> {
             run(&mut Command::new("sync"))?;
             cargo("test --workspace --locked --no-fail-fast", &[])?;
             move_a_large_file()?;
-            s3::test(&[])
+            python::test("s3", &[])?;
+            python::test("web", &[])
         }
-        Task::S3 { arguments } => s3::test(&arguments),
+        Task::S3 { arguments } => python::test("s3", &arguments),
+        Task::Web { arguments } => python::require_browser().and_then(|()| python::test("web", &arguments)),
         Task::Sim { arguments } => cargo("run --release --package keel-sim --", &arguments),
         Task::Mutants { names } => mutants::hunt(&names),
     }

@@ -5,3 +5,4 @@ pub mod demo;
 pub mod s3;
 pub mod serve;
 pub mod user;
+pub mod web;

@@ -25,4 +25,5 @@ mod site_by_site;
 mod splits;
 mod sync;
 mod sync_model;
+mod web;
 mod writers;

@@ -5,6 +5,7 @@ mod processes;
 mod tour;
 
 use std::ffi::OsString;
+use std::io::IsTerminal;
 use std::os::unix::process::ExitStatusExt;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
@@ -14,6 +15,7 @@ use anstream::{eprintln, println};
 use anyhow::{Context, Result, bail};
 use keel_client::HOME_VARIABLE;
 use keel_s3::Gateway;
+use keel_web::Site;
 use tokio::signal::unix::{Signal, SignalKind, signal};
 
 use self::founding::Demo;
@@ -22,13 +24,17 @@ use self::processes::{Scratch, Servers};
 /// What a shell reports for a process that a signal ended, less the signal's number.
 const SIGNALLED: i32 = 128;
 
+/// Tells the demo's command the address that signs in to the web site.
+const WEB_VARIABLE: &str = "KEEL_WEB_URL";
+
 /// Run a cluster of eight sites on this machine, until Ctrl-C.
 #[derive(clap::Args)]
 pub struct Args {
     /// Keep the cluster's data in this folder, and resume the cluster if it is there already.
     #[arg(long)]
     dir: Option<PathBuf>,
-    /// Run this, with `keel` and S3 tools set up to reach the cluster. Then stop, and exit with its code.
+    /// Run this, with `keel` and S3 tools set up to reach the cluster, and the web site's address in
+    /// $KEEL_WEB_URL. Then stop, and exit with its code.
     #[arg(last = true)]
     command: Vec<OsString>,
 }
@@ -55,17 +61,22 @@ async fn show(args: &Args, demo: &Demo, servers: &mut Servers) -> Result<i32> {
         stopped = servers.next_stopped() => bail!("{stopped}"),
     };
     let gateway = Gateway::start(&demo.profile, &[], &Default::default())?;
+    let site = Site::start(&demo.profile, &[], &Default::default())?;
+    let address = &site.sign_in_urls()[0];
     let report = async {
         loop {
             eprintln!("keel: {}", servers.next_stopped().await);
         }
     };
     let Some((program, arguments)) = args.command.split_first() else {
-        println!("{story}\n{}", tour::what_next(demo, &gateway, &own_folder()?));
+        println!("{story}\n{}", tour::what_next(demo, &gateway, address, &own_folder()?));
         return report.await;
     };
+    if io::stderr().is_terminal() {
+        eprintln!("The demo's web site is at {address}");
+    }
     tokio::select! {
-        code = run_command(program, arguments, demo, &gateway) => code,
+        code = run_command(program, arguments, demo, &gateway, address) => code,
         never = report => never,
     }
 }
@@ -75,12 +86,14 @@ async fn run_command(
     arguments: &[OsString],
     demo: &Demo,
     gateway: &Gateway,
+    web_address: &str,
 ) -> Result<i32> {
     let path = env::var_os("PATH").unwrap_or_default();
     let path = env::join_paths(iter::once(own_folder()?).chain(env::split_paths(&path)))?;
     let mut command = tokio::process::Command::new(program);
     command.args(arguments).env("PATH", path).env(HOME_VARIABLE, demo.profile.folder()).kill_on_drop(true);
     command.envs(gateway.environment(&gateway.keys()[0])).envs(gateway.rclone_environment());
+    command.env(WEB_VARIABLE, web_address);
     let status = command.status().await.with_context(|| format!("cannot run {}", program.display()))?;
     Ok(status.code().unwrap_or_else(|| SIGNALLED + status.signal().unwrap_or_default()))
 }

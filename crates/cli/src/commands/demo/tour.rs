@@ -78,7 +78,7 @@ fn describe_save(directory: &Directory, saved: &Certified<Outcome>) -> Result<St
     ))
 }
 
-pub fn what_next(demo: &Demo, gateway: &Gateway, program_folder: &Path) -> String {
+pub fn what_next(demo: &Demo, gateway: &Gateway, web_address: &str, program_folder: &Path) -> String {
     let directory = demo.profile.directory();
     let home = directory.rings_for(demo.profile.site(), FAULTS)[0];
     let leader = &directory.servers[&directory.rings[&home].members[0].server];
@@ -87,7 +87,8 @@ pub fn what_next(demo: &Demo, gateway: &Gateway, program_folder: &Path) -> Strin
         .map(|(name, value)| format!("export {name}={value}\n  "))
         .concat();
     format!(
-        "In another terminal, try:\n\n  \
+        "See your files and the cluster in a browser:\n\n  {web_address}\n\n\
+         In another terminal, try:\n\n  \
          export {HOME_VARIABLE}={} PATH={}:\"$PATH\"\n  \
          keel cat keel://{PROJECT}/{PATH}\n  \
          kill -9 $(cat {})   # the ring's leader\n  \

@@ -1,19 +1,15 @@
 //! Results as a person reads them, and as a program does.
 
 use std::io::{self, BufWriter, Write};
-use std::time::{Duration, UNIX_EPOCH};
 
-pub use keel_admin::words::size;
+pub use keel_admin::words::{date, signers, size};
 use keel_client::Certified;
 pub use keel_client::printable;
-use keel_proof::{Directory, Outcome, ServerId, Time, Version};
+use keel_proof::{Directory, Outcome, Version};
 use serde_json::{Value, json};
 
 use super::address::Address;
 use super::folder::Attributes;
-
-/// The last second of the year 9999, where the date format ends.
-const END_OF_DATES: Duration = Duration::from_secs(253_402_300_799);
 
 /// One result, in both forms.
 pub struct Line {
@@ -38,19 +34,6 @@ pub fn print(lines: impl IntoIterator<Item = Line>, as_json: bool) -> anyhow::Re
 
 pub fn table(rows: &[(&str, String)]) -> String {
     rows.iter().map(|(name, value)| format!("{name:<10} {value}")).collect::<Vec<_>>().join("\n")
-}
-
-pub fn date(time: Time) -> String {
-    humantime::format_rfc3339_seconds(UNIX_EPOCH + time.since(Time(0)).min(END_OF_DATES)).to_string()
-}
-
-/// The sites whose members signed.
-pub fn signers<T>(directory: &Directory, evidence: &Certified<T>) -> Vec<String> {
-    let site = |id: &ServerId| match directory.servers.get(id) {
-        Some(server) => directory.site_name(server.site),
-        None => format!("server {id}"),
-    };
-    evidence.certificate.votes.iter().map(|(server, _)| site(server)).collect()
 }
 
 pub fn certificate<T>(directory: &Directory, evidence: &Certified<T>) -> Value {
@@ -107,6 +90,8 @@ pub fn update(
 
 #[cfg(test)]
 mod tests {
+    use keel_proof::Time;
+
     use super::*;
 
     #[test]

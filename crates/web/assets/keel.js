@@ -1,0 +1,201 @@
+// All that the pages cannot do as plain HTML: uploads with progress, live parts, and local times.
+// Whatever a user or a file chose goes into the page as text. Markup comes only from the site's own templates.
+
+const REFRESH_MS = 2000;
+
+// A browser opens six connections to a host, and the pages need some of them.
+const PARALLEL_UPLOADS = 4;
+
+const parse = (html) => new DOMParser().parseFromString(html, "text/html");
+const failureIn = (html) => parse(html).getElementById("failure")?.textContent ?? "keel web gave no reason";
+
+// --- Times ---
+
+const dateFormat = new Intl.DateTimeFormat(undefined, { dateStyle: "medium", timeStyle: "short" });
+const clockFormat = new Intl.DateTimeFormat(undefined, { timeStyle: "medium" });
+
+function showLocalTimes(root) {
+  for (const time of root.querySelectorAll("time")) {
+    const format = time.closest("[data-clock]") ? clockFormat : dateFormat;
+    time.textContent = format.format(new Date(time.dateTime));
+    time.title = time.dateTime;
+  }
+}
+
+// --- Live parts ---
+
+// Fetches this page again, and swaps in the live parts that have changed. The keyboard's focus stays on its link.
+async function refresh() {
+  const response = await fetch(location.href, { signal: AbortSignal.timeout(30_000) });
+  if (!response.ok) throw new Error(response.statusText);
+  const page = parse(await response.text());
+  showLocalTimes(page);
+  for (const part of document.querySelectorAll("[data-live]")) {
+    const fresh = page.getElementById(part.id);
+    if (fresh.innerHTML === part.innerHTML) continue;
+    const focused = part.contains(document.activeElement) && document.activeElement.href;
+    part.replaceChildren(...fresh.childNodes);
+    [...part.querySelectorAll("a")].find((link) => link.href === focused)?.focus({ preventScroll: true });
+  }
+}
+
+async function keepFresh(pause, warning) {
+  pause.addEventListener("click", () => (pause.ariaPressed = pause.ariaPressed !== "true"));
+  for (;;) {
+    await new Promise((resolve) => setTimeout(resolve, REFRESH_MS));
+    if (document.hidden || pause.ariaPressed === "true") continue;
+    warning.hidden = await refresh().then(
+      () => true,
+      () => false,
+    );
+  }
+}
+
+// --- Uploads ---
+
+class Uploads {
+  #panel;
+  #waiting = [];
+  #running = 0;
+  #counts = { total: 0, saved: 0, unsaved: 0 };
+
+  constructor(panel) {
+    this.#panel = panel;
+    addEventListener("beforeunload", (event) => this.#running > 0 && event.preventDefault());
+  }
+
+  // Each entry is a file, and its path below the folder that is shown.
+  add(entries) {
+    // The user is asked about existing files once for each batch.
+    const batch = { replaces: undefined };
+    for (const { file, path } of entries) {
+      const row = document.getElementById("upload-row").content.firstElementChild.cloneNode(true);
+      const cancel = new AbortController();
+      row.querySelector("bdi").textContent = path;
+      row.querySelector("button").addEventListener("click", () => cancel.abort());
+      this.#panel.querySelector("ul").append(row);
+      this.#waiting.push({ file, path, row, batch, signal: cancel.signal });
+      this.#counts.total += 1;
+    }
+    this.#panel.hidden = this.#counts.total === 0;
+    this.#summarise();
+    while (this.#running < PARALLEL_UPLOADS && this.#waiting.length > 0) this.#work();
+  }
+
+  async #work() {
+    this.#running += 1;
+    for (let upload; (upload = this.#waiting.shift());) {
+      const [outcome, words] = await this.#save(upload).then(
+        (receipt) => ["saved", receipt],
+        (error) => ["unsaved", error.name === "AbortError" ? "Cancelled." : error.message],
+      );
+      upload.row.className = outcome;
+      upload.row.querySelector(".state").textContent = words;
+      this.#counts[outcome] += 1;
+      this.#summarise();
+    }
+    this.#running -= 1;
+    if (this.#running === 0) refresh().catch(() => {});
+  }
+
+  async #save(upload) {
+    const name = encodeURIComponent(upload.path);
+    const response = await fetch(this.#panel.dataset.latest + name, { signal: upload.signal });
+    if (!response.ok) throw new Error(failureIn(await response.text()));
+    const { latest, live } = await response.json();
+    if (live) {
+      const question = `${upload.path} exists. Save over it, and over any others that exist, as new versions?`;
+      upload.batch.replaces ??= confirm(question);
+      if (!upload.batch.replaces) throw new Error("Skipped, since it exists.");
+    }
+    return put(`${this.#panel.dataset.content}${name}&latest=${latest}`, upload);
+  }
+
+  #summarise() {
+    const { total, saved, unsaved } = this.#counts;
+    const rest = unsaved > 0 ? ` See below for the other ${unsaved}.` : "";
+    this.#panel.querySelector("[role=status]").textContent = `Saved ${saved} of ${total}.${rest}`;
+  }
+}
+
+// Resolves to the receipt. `fetch` cannot tell how much of a body it has sent, so this uses XMLHttpRequest.
+function put(address, { file, row, signal }) {
+  const [bar, state, cancel] = ["progress", ".state", "button"].map((part) => row.querySelector(part));
+  return new Promise((resolve, reject) => {
+    signal.throwIfAborted();
+    const request = new XMLHttpRequest();
+    signal.addEventListener("abort", () => request.abort());
+    request.upload.onprogress = ({ loaded, total }) => {
+      bar.value = total > 0 ? loaded / total : 1;
+      state.textContent = `${Math.floor(100 * bar.value)}%`;
+    };
+    request.upload.onload = () => {
+      // All the bytes have left, so the save can no longer be called back.
+      cancel.disabled = true;
+      state.textContent = "Waiting for signatures";
+    };
+    request.onload = () =>
+      request.status === 200
+        ? resolve(parse(request.responseText).body.textContent)
+        : reject(new Error(failureIn(request.responseText)));
+    request.onabort = () =>
+      reject(new Error("Cancelled. If it was nearly sent, its history shows whether it was saved."));
+    request.onerror = () => reject(new Error("The connection broke. The file's history shows whether it was saved."));
+    request.open("PUT", address);
+    request.send(file);
+  });
+}
+
+// Every file in and below an entry that was dropped on the page.
+async function filesIn(entry) {
+  if (entry.isFile) return [{ file: await new Promise(entry.file.bind(entry)), path: entry.fullPath.slice(1) }];
+  const [reader, found] = [entry.createReader(), []];
+  for (let children; (children = await new Promise(reader.readEntries.bind(reader))).length > 0;) {
+    found.push(await Promise.all(children.map(filesIn)));
+  }
+  return found.flat(2);
+}
+
+function acceptUploads(uploads) {
+  for (const picker of document.querySelectorAll("input[type=file]")) {
+    picker.addEventListener("change", () => {
+      uploads.add([...picker.files].map((file) => ({ file, path: file.webkitRelativePath || file.name })));
+      picker.value = "";
+    });
+  }
+  const highlight = (isOn) => document.body.classList.toggle("dropping", isOn);
+  addEventListener("dragover", (event) => {
+    if (!event.dataTransfer.types.includes("Files")) return;
+    event.preventDefault();
+    highlight(true);
+  });
+  addEventListener("dragleave", () => highlight(false));
+  addEventListener("drop", async (event) => {
+    if (!event.dataTransfer.types.includes("Files")) return;
+    event.preventDefault();
+    highlight(false);
+    const entries = [...event.dataTransfer.items].map((item) => item.webkitGetAsEntry()).filter(Boolean);
+    await Promise.all(entries.map(filesIn)).then(
+      (found) => uploads.add(found.flat()),
+      (error) => alert(`Nothing was uploaded, since some of it cannot be read: ${error.message}`),
+    );
+  });
+}
+
+// --- Start ---
+
+addEventListener("click", ({ target }) => {
+  if (target.closest("[data-back]")) history.back();
+  const opener = target.closest("[data-opens]");
+  if (opener) document.getElementById(opener.dataset.opens).click();
+});
+
+addEventListener("submit", (event) => {
+  const question = event.target.dataset.confirm;
+  if (question && !confirm(question)) event.preventDefault();
+});
+
+showLocalTimes(document);
+const [panel, pause, warning] = ["uploads", "pause", "outdated"].map((id) => document.getElementById(id));
+if (panel) acceptUploads(new Uploads(panel));
+if (pause) keepFresh(pause, warning);

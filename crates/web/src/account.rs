@@ -1,0 +1,100 @@
+//! One user of the site, and the project or file that a request of theirs names.
+
+use std::sync::Arc;
+
+use axum::extract::{FromRequestParts, Path, Query, Request, State};
+use axum::http::request::Parts;
+use axum::middleware::Next;
+use axum::response::Response;
+use keel_client::{Certified, Error, Keeper, Pick, Recency, User};
+use keel_proof::catalog::Project;
+use keel_proof::{Key, Right, Version, VersionNumber};
+use serde::Deserialize;
+
+use crate::failure::{Failure, Result};
+use crate::guard::Credentials;
+use crate::links::{Links, ProjectLinks};
+use crate::monitor::Monitor;
+
+pub struct Account {
+    pub user: User,
+    pub keeper: Arc<Keeper>,
+    pub recency: Recency,
+    pub credentials: Credentials,
+    /// Shared by all accounts.
+    pub monitor: Arc<Monitor>,
+}
+
+/// What a request's address names: a project, a path in it, and perhaps a version.
+pub struct Target {
+    pub account: Arc<Account>,
+    pub project: Project,
+    pub key: Key,
+    pub pick: Pick,
+}
+
+#[derive(Deserialize)]
+struct TargetQuery {
+    #[serde(default)]
+    path: String,
+    version: Option<u64>,
+}
+
+impl Account {
+    pub fn links(&self) -> Links<'_> {
+        Links::under(self.credentials.prefix())
+    }
+}
+
+/// Keeps the site level with the user's commands and gateways, so that none shows less than another has shown.
+pub async fn never_backward(
+    State(account): State<Arc<Account>>,
+    request: Request,
+    next: Next,
+) -> Result<Response> {
+    account.keeper.recall()?;
+    let response = next.run(request).await;
+    account.keeper.remember().await?;
+    Ok(response)
+}
+
+impl FromRequestParts<Arc<Account>> for Target {
+    type Rejection = Failure;
+
+    async fn from_request_parts(parts: &mut Parts, account: &Arc<Account>) -> Result<Self> {
+        let Path(name) =
+            Path::<String>::from_request_parts(parts, account).await.map_err(Failure::malformed)?;
+        let Query(TargetQuery { path, version }) =
+            Query::try_from_uri(&parts.uri).map_err(Failure::malformed)?;
+        let project = account.user.client().project(&name).await?;
+        let pick = version.map(VersionNumber).map_or(Pick::Latest, Pick::Version);
+        Ok(Self { account: Arc::clone(account), key: Key::new(project.id, path), project, pick })
+    }
+}
+
+impl Target {
+    pub fn user(&self) -> &User {
+        &self.account.user
+    }
+
+    pub fn path(&self) -> &str {
+        &self.key.path
+    }
+
+    pub fn links(&self) -> ProjectLinks<'_> {
+        self.account.links().project(&self.project.name)
+    }
+
+    /// The user's right in the project. It only decides which buttons are shown: the ring enforces it.
+    pub async fn right(&self) -> Result<Option<Right>, Error> {
+        self.user().right(self.project.id, self.account.recency).await
+    }
+
+    /// The version that is named, which may be a delete, and its evidence.
+    pub async fn version(&self) -> Result<(Version, Certified<Option<Version>>), Error> {
+        let found = self.user().stat(&self.key, self.pick, self.account.recency).await?;
+        let version =
+            found.value.clone().ok_or_else(|| Error::NotFound("there is no such file or version".into()))?;
+        Ok((version, found))
+    }
+}

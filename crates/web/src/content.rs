@@ -1,0 +1,146 @@
+//! Requests that move bytes: a file in either direction, its certificate, and the evidence against a liar.
+
+use std::io;
+use std::ops::{Bound, Range};
+use std::sync::Arc;
+
+use axum::body::Body;
+use axum::extract::{Query, State};
+use axum::http::{HeaderMap, StatusCode, header};
+use axum::response::{IntoResponse, Response};
+use futures_util::{FutureExt, StreamExt, TryStreamExt, future};
+use headers::{AcceptRanges, ContentLength, ContentRange, ETag, HeaderMapExt, IfRange};
+use keel_client::{Error, Pick, Recency, User};
+use keel_proof::content::Content;
+use keel_proof::{Document, Key, Metadata, Version};
+use maud::Markup;
+use serde::Deserialize;
+use tokio_util::io::{ReaderStream, StreamReader};
+
+use crate::account::{Account, Target};
+use crate::failure::{Failure, Result};
+use crate::forms::Seen;
+use crate::guard::CONTENT_POLICY;
+use crate::links::escape_name;
+use crate::pages;
+
+/// How far a download runs ahead of the browser.
+const BUFFER_BYTES: usize = 256 * 1024;
+
+const OPAQUE: &str = "application/octet-stream";
+
+#[derive(Deserialize)]
+pub struct Accused {
+    ring: String,
+    server: String,
+}
+
+/// The media type of an image that browsers can show. A writer's own labels are never consulted.
+pub fn image_type(path: &str) -> Option<&'static str> {
+    Some(match path.rsplit_once('.')?.1.to_ascii_lowercase().as_str() {
+        "png" => "image/png",
+        "jpg" | "jpeg" => "image/jpeg",
+        "gif" => "image/gif",
+        "webp" => "image/webp",
+        "avif" => "image/avif",
+        "svg" => "image/svg+xml",
+        _ => return None,
+    })
+}
+
+/// The browser saves an attachment, or draws it in an `<img>`, where an SVG's script does not run.
+fn attachment(name: &str, media_type: &str, body: impl Into<Body>) -> Response {
+    let headers = [
+        (header::CONTENT_TYPE, media_type.to_owned()),
+        (header::CONTENT_DISPOSITION, format!("attachment; filename*=UTF-8''{}", escape_name(name))),
+        (header::CONTENT_SECURITY_POLICY, CONTENT_POLICY.to_owned()),
+    ];
+    (headers, body.into()).into_response()
+}
+
+/// Serves a version's bytes, or one range of them so that a browser can resume.
+pub async fn download(target: Target, request: HeaderMap) -> Result<Response> {
+    let (version, _) = target.version().await?;
+    let content = version.content.ok_or_else(|| Error::NotFound("that version is a delete".into()))?;
+    let tag: ETag = format!("\"{}\"", content.root).parse().expect("a quoted hash is an entity tag");
+    let part = wanted_range(&request, &tag, content.size);
+    let range = part.clone().unwrap_or(0..content.size);
+
+    let body = verified_stream(target.user().clone(), target.key.clone(), content, range.clone());
+    let mut response =
+        attachment(pages::name_of(target.path()), image_type(target.path()).unwrap_or(OPAQUE), body);
+    response.headers_mut().typed_insert(tag);
+    response.headers_mut().typed_insert(AcceptRanges::bytes());
+    response.headers_mut().typed_insert(ContentLength(range.end - range.start));
+    if let Some(part) = part.and_then(|part| ContentRange::bytes(part, content.size).ok()) {
+        response.headers_mut().typed_insert(part);
+        *response.status_mut() = StatusCode::PARTIAL_CONTENT;
+    }
+    Ok(response)
+}
+
+/// `None` means the whole file, which HTTP allows in answer to any request for a range.
+fn wanted_range(request: &HeaderMap, tag: &ETag, size: u64) -> Option<Range<u64>> {
+    if request.typed_get::<IfRange>().is_some_and(|condition| condition.is_modified(Some(tag), None)) {
+        return None;
+    }
+    let range = match request.typed_get::<headers::Range>()?.satisfiable_ranges(size).next()? {
+        (Bound::Included(first), Bound::Included(last)) => first..last.saturating_add(1).min(size),
+        (Bound::Included(first), Bound::Unbounded) => first..size,
+        _ => return None,
+    };
+    (!range.is_empty()).then_some(range)
+}
+
+/// If the download fails, the body ends in an error and the browser sees a broken transfer. If the browser leaves, the
+/// body is dropped and the download with it.
+fn verified_stream(user: User, key: Key, content: Content, range: Range<u64>) -> Body {
+    let (sink, source) = tokio::io::duplex(BUFFER_BYTES);
+    let download = async move { user.download(&key, content, range, sink).await };
+    let failure =
+        download.into_stream().filter_map(|ended| future::ready(ended.err().map(io::Error::other).map(Err)));
+    Body::from_stream(futures_util::stream::select(
+        ReaderStream::with_capacity(source, BUFFER_BYTES),
+        failure,
+    ))
+}
+
+/// Tells the script what an upload would follow: the latest version's number, and whether that is a live file.
+pub async fn latest(target: Target) -> Result<impl IntoResponse> {
+    let found = target.user().stat(&target.key, Pick::Latest, Recency::Fresh).await?.value;
+    let (number, is_live) =
+        found.map_or((0, false), |Version { number, content, .. }| (number.0, content.is_some()));
+    Ok(([(header::CONTENT_TYPE, "application/json")], format!(r#"{{"latest":{number},"live":{is_live}}}"#)))
+}
+
+/// Saves the request's body. A body that is cut short is an error, and saves nothing.
+pub async fn upload(target: Target, Query(seen): Query<Seen>, body: Body) -> Result<Markup> {
+    let (user, key) = (target.user(), &target.key);
+    let staged =
+        user.stage(key, StreamReader::new(body.into_data_stream().map_err(io::Error::other))).await?;
+    let request = user.prepare_staged(key, staged, seen.condition(), Metadata::new()).await?;
+    let outcome = user.submit(&request).await?;
+    Ok(pages::receipt(&target, outcome.saved()?, &outcome))
+}
+
+/// The file that `keel certificate export` writes.
+pub async fn certificate(target: Target) -> Result<Response> {
+    let (version, _) = target.version().await?;
+    let voucher = target.user().voucher(&target.project.name, &target.key, version.number).await?;
+    Ok(attachment(&pages::certificate_name(target.path(), version.number), OPAQUE, voucher.to_text()))
+}
+
+/// The file that `keel admin evidence export` writes.
+pub async fn evidence(
+    State(account): State<Arc<Account>>,
+    Query(accused): Query<Accused>,
+) -> Result<Response> {
+    let Accused { ring, server } = accused;
+    let report = account.monitor.report().await;
+    let exhibit = report.snapshot.iter().flat_map(|snapshot| &snapshot.exhibits).find(|exhibit| {
+        exhibit.evidence.ring.to_string() == ring && exhibit.evidence.culprit.to_string() == server
+    });
+    let exhibit =
+        exhibit.ok_or_else(|| Failure::new(StatusCode::NOT_FOUND, "no member has shown such evidence"))?;
+    Ok(attachment(&format!("ring-{ring}-server-{server}.keel"), OPAQUE, exhibit.to_text()))
+}

@@ -1,0 +1,154 @@
+//! Who may use the site, and what a browser may do with its answers.
+//!
+//! A user shows their token once, and gets a session cookie. Browsers send a host's cookies to every port of that
+//! host, and on a login node other people own the other ports. So each user's pages lie under a prefix that only the
+//! token reveals, and the cookie is confined to that prefix.
+
+use std::sync::Arc;
+
+use axum::Form;
+use axum::extract::{Request, State};
+use axum::http::header::{self, HeaderMap, HeaderName, HeaderValue};
+use axum::http::{Method, StatusCode};
+use axum::middleware::Next;
+use axum::response::{IntoResponse, Redirect, Response};
+use headers::{Cookie, HeaderMapExt};
+use keel_client::{Error, Profile};
+use keel_proof::Hash;
+use parking_lot::Mutex;
+use serde::Deserialize;
+use subtle::ConstantTimeEq;
+
+use crate::account::Account;
+use crate::failure::Failure;
+use crate::pages;
+
+/// Removing this file from a profile gives its user a new token at the next start.
+const TOKEN_FILE: &str = "web.token";
+
+const COOKIE: &str = "keel-session";
+
+/// A page runs the site's one script and nothing else, so markup that escaped the templates would still be inert.
+const PAGE_POLICY: &str = "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; connect-src 'self'; \
+                           form-action 'self'; base-uri 'none'; frame-ancestors 'none'";
+
+/// If a browser shows stored bytes as a document, that document runs no script, loads nothing and has no origin.
+pub const CONTENT_POLICY: &str =
+    "sandbox; default-src 'none'; style-src 'unsafe-inline'; frame-ancestors 'none'";
+
+/// What opens one user's pages.
+pub struct Credentials {
+    token: String,
+    prefix: String,
+    /// The cookie's value. It is new at each start, so it is of no use to whoever takes the port while the site is down.
+    session: Mutex<String>,
+    is_https: bool,
+}
+
+#[derive(Deserialize)]
+pub struct SignIn {
+    token: Option<String>,
+}
+
+impl Credentials {
+    pub fn of(profile: &Profile, is_https: bool) -> Result<Self, Error> {
+        let token = keel_http::secret(profile, TOKEN_FILE)?;
+        let prefix = format!("/{:.20}", Hash::of("keel web prefix", &token));
+        Ok(Self { token, prefix, session: Mutex::new(new_session()), is_https })
+    }
+
+    pub fn token(&self) -> &str {
+        &self.token
+    }
+
+    /// The start of the path of all this user's pages.
+    pub fn prefix(&self) -> &str {
+        &self.prefix
+    }
+
+    fn cookie(&self) -> String {
+        let secure = if self.is_https { "; Secure" } else { "" };
+        format!("{COOKIE}={}; Path={}/; HttpOnly; SameSite=Lax{secure}", self.session.lock(), self.prefix)
+    }
+
+    /// Another port may have set a cookie of the same name, so each one is tried.
+    fn has_session(&self, headers: &HeaderMap) -> bool {
+        let (cookies, session) = (headers.typed_get::<Cookie>(), self.session.lock());
+        cookies.iter().flat_map(Cookie::iter).any(|(name, value)| name == COOKIE && is_same(value, &session))
+    }
+}
+
+fn new_session() -> String {
+    keel_net::entropy().to_string()
+}
+
+fn is_same(offered: &str, secret: &str) -> bool {
+    offered.as_bytes().ct_eq(secret.as_bytes()).into()
+}
+
+/// Trades a token, from the address or from the form, for a cookie. The redirect takes it out of the address bar.
+pub async fn sign_in(State(accounts): State<Arc<[Arc<Account>]>>, Form(form): Form<SignIn>) -> Response {
+    let Some(pasted) = form.token else { return pages::sign_in(None).into_response() };
+    // People paste the whole address too.
+    let token = pasted.trim().rsplit('=').next().unwrap_or_default();
+    let Some(account) = accounts.iter().find(|account| is_same(token, &account.credentials.token)) else {
+        return (StatusCode::FORBIDDEN, pages::sign_in(Some("That token is not one of this site's.")))
+            .into_response();
+    };
+    ([(header::SET_COOKIE, account.credentials.cookie())], Redirect::to(&account.links().projects()))
+        .into_response()
+}
+
+/// Ends the user's session in every browser.
+pub async fn sign_out(State(account): State<Arc<Account>>) -> Redirect {
+    *account.credentials.session.lock() = new_session();
+    Redirect::to("/")
+}
+
+pub async fn require_session(State(account): State<Arc<Account>>, request: Request, next: Next) -> Response {
+    if !account.credentials.has_session(request.headers()) {
+        let why = "You are signed out. That happens whenever keel web starts again.";
+        return (StatusCode::FORBIDDEN, pages::sign_in(Some(why))).into_response();
+    }
+    next.run(request).await
+}
+
+/// Only the site's own pages may change anything. `SameSite` is not enough, since it counts every port as one site.
+pub async fn refuse_other_origins(request: Request, next: Next) -> Response {
+    let is_read = matches!(*request.method(), Method::GET | Method::HEAD);
+    if is_read || is_same_origin(request.headers()) {
+        return next.run(request).await;
+    }
+    Failure::new(StatusCode::FORBIDDEN, "this request did not come from one of the site's own pages")
+        .into_response()
+}
+
+/// Browsers send `Sec-Fetch-Site` only over HTTPS and to loopback. Elsewhere `Origin` must name this host.
+fn is_same_origin(headers: &HeaderMap) -> bool {
+    let text = |name| headers.get(name).and_then(|value| value.to_str().ok());
+    if let Some(site) = text("sec-fetch-site") {
+        return site == "same-origin";
+    }
+    let origin = text("origin").and_then(|origin| origin.split_once("://"));
+    origin.is_some_and(|(_, authority)| Some(authority) == text("host"))
+}
+
+/// Adds the headers that keep other sites from framing, embedding or learning anything, unless the answer has its own.
+pub async fn confine(mut response: Response) -> Response {
+    let headers = [
+        ("content-security-policy", PAGE_POLICY),
+        ("x-content-type-options", "nosniff"),
+        ("cross-origin-resource-policy", "same-origin"),
+        ("cross-origin-opener-policy", "same-origin"),
+        ("referrer-policy", "same-origin"),
+        // A cached page could show an older version than the user has since seen.
+        ("cache-control", "no-store"),
+    ];
+    for (name, value) in headers {
+        response
+            .headers_mut()
+            .entry(HeaderName::from_static(name))
+            .or_insert(HeaderValue::from_static(value));
+    }
+    response
+}

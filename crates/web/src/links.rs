@@ -1,0 +1,111 @@
+//! The addresses of one user's pages.
+//!
+//! A file's path goes in the query, because a path in Keel may hold `..` or `//`, which a browser would resolve.
+
+use keel_proof::{RingId, ServerId, VersionNumber};
+use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
+
+const ESCAPED_IN_NAMES: &AsciiSet = &NON_ALPHANUMERIC.remove(b'.').remove(b'-').remove(b'_');
+const ESCAPED_IN_QUERIES: &AsciiSet = &ESCAPED_IN_NAMES.remove(b'/');
+
+#[derive(Clone, Copy)]
+pub struct Links<'a> {
+    prefix: &'a str,
+}
+
+#[derive(Clone, Copy)]
+pub struct ProjectLinks<'a> {
+    prefix: &'a str,
+    project: &'a str,
+}
+
+pub fn escape_name(name: &str) -> String {
+    utf8_percent_encode(name, ESCAPED_IN_NAMES).to_string()
+}
+
+/// Adds a parameter to an address that has a query already.
+pub fn with(address: &str, name: &str, value: impl ToString) -> String {
+    format!("{address}&{name}={}", utf8_percent_encode(&value.to_string(), ESCAPED_IN_QUERIES))
+}
+
+impl<'a> Links<'a> {
+    pub fn under(prefix: &'a str) -> Self {
+        Self { prefix }
+    }
+
+    pub fn projects(self) -> String {
+        format!("{}/projects", self.prefix)
+    }
+
+    pub fn project(self, project: &'a str) -> ProjectLinks<'a> {
+        ProjectLinks { prefix: self.prefix, project }
+    }
+
+    pub fn cluster(self) -> String {
+        format!("{}/cluster", self.prefix)
+    }
+
+    pub fn ring(self, ring: RingId) -> String {
+        format!("{}?ring={ring}", self.cluster())
+    }
+
+    pub fn evidence(self, ring: RingId, culprit: ServerId) -> String {
+        format!("{}/evidence?ring={ring}&server={culprit}", self.cluster())
+    }
+
+    pub fn sign_out(self) -> String {
+        format!("{}/sign-out", self.prefix)
+    }
+}
+
+impl ProjectLinks<'_> {
+    fn to(self, route: &str, path: &str) -> String {
+        let path = utf8_percent_encode(path, ESCAPED_IN_QUERIES);
+        format!("{}/projects/{}{route}?path={path}", self.prefix, escape_name(self.project))
+    }
+
+    pub fn folder(self, path: &str) -> String {
+        self.to("", path)
+    }
+
+    pub fn file(self, path: &str) -> String {
+        self.to("/file", path)
+    }
+
+    pub fn version(self, path: &str, version: VersionNumber) -> String {
+        with(&self.file(path), "version", version)
+    }
+
+    pub fn content(self, path: &str, version: VersionNumber) -> String {
+        with(&self.to("/content", path), "version", version)
+    }
+
+    pub fn certificate(self, path: &str, version: VersionNumber) -> String {
+        with(&self.to("/certificate", path), "version", version)
+    }
+
+    /// The script appends an escaped name to each of these two.
+    pub fn upload_into(self, folder: &str) -> String {
+        self.to("/content", folder)
+    }
+
+    pub fn latest_in(self, folder: &str) -> String {
+        self.to("/latest", folder)
+    }
+
+    pub fn deleted(self, folder: &str) -> String {
+        self.to("/deleted", folder)
+    }
+
+    pub fn people(self) -> String {
+        self.to("/people", "")
+    }
+
+    pub fn delete(self, path: &str, latest: VersionNumber) -> String {
+        with(&self.to("/delete", path), "latest", latest)
+    }
+
+    pub fn restore(self, path: &str, version: VersionNumber, latest: VersionNumber) -> String {
+        with(&with(&self.to("/restore", path), "version", version), "latest", latest)
+    }
+}

@@ -1,0 +1,216 @@
+//! Watches the cluster on behalf of everyone who has the cluster's page open.
+//!
+//! The load that it puts on the servers does not grow with the number of viewers, and ends ten minutes after
+//! the last has left.
+
+mod events;
+mod snapshot;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use futures_util::future::join3;
+use keel_admin::{Operator, Survey};
+use keel_client::{Client, Error, Pick, Recency, User};
+use keel_proof::{Key, Op, ProjectId, RingId, ServerId, Time, Verifier};
+use parking_lot::Mutex;
+use tokio::sync::{Notify, watch};
+use tokio::time::{sleep, timeout};
+
+pub use events::Event;
+pub use snapshot::{Health, Member, Snapshot};
+
+/// The least pause between two rounds of questions or of tests.
+const PAUSE: Duration = Duration::from_secs(1);
+
+/// A large cluster is asked less often: 1,000 servers every 20 s.
+const PAUSE_PER_SERVER: Duration = Duration::from_millis(20);
+
+const LAYOUT_PAUSE: Duration = Duration::from_secs(20);
+
+/// How far back the plots go, and how long the monitor goes on after the last look.
+pub const WINDOW: Duration = Duration::from_secs(600);
+
+/// A test that takes longer than this has failed.
+const TEST_PATIENCE: Duration = Duration::from_secs(10);
+
+/// How long a page waits for the first snapshot before it is shown without one.
+const FIRST_SNAPSHOT: Duration = Duration::from_secs(2);
+
+const KEPT_EVENTS: usize = 50;
+
+type Lies = BTreeMap<ServerId, u64>;
+
+pub struct Monitor {
+    user: User,
+    report: watch::Sender<Report>,
+    looked_at: Notify,
+    spotted_lies: Mutex<Lies>,
+}
+
+#[derive(Clone, Default)]
+pub struct Report {
+    pub snapshot: Option<Arc<Snapshot>>,
+    /// Newest first.
+    pub events: VecDeque<Event>,
+    /// In milliseconds, for a test request to this site's own ring and for a fresh read of the catalog.
+    pub save_waits: Series,
+    pub read_waits: Series,
+    /// In requests a second, by the members' word.
+    pub total_load: Series,
+    pub busiest_ring_load: Series,
+}
+
+/// The samples of the last [`WINDOW`], oldest first. `None` is a test that failed.
+#[derive(Clone, Default)]
+pub struct Series(pub VecDeque<(Time, Option<f64>)>);
+
+impl Series {
+    fn push(&mut self, value: Option<f64>) {
+        let now = keel_net::now();
+        self.0.retain(|(time, _)| now.since(*time) < WINDOW);
+        self.0.push_back((now, value));
+    }
+}
+
+impl Monitor {
+    pub fn new(user: User) -> Self {
+        Self {
+            user,
+            report: watch::Sender::default(),
+            looked_at: Notify::new(),
+            spotted_lies: Mutex::default(),
+        }
+    }
+
+    /// Wakes the monitor, or keeps it awake.
+    pub async fn report(&self) -> Report {
+        self.looked_at.notify_one();
+        let mut reports = self.report.subscribe();
+        _ = timeout(FIRST_SNAPSHOT, reports.wait_for(|report| report.snapshot.is_some())).await;
+        self.report.borrow().clone()
+    }
+
+    /// The first of the rings that a new project at this site could get.
+    pub fn home_ring(&self) -> RingId {
+        let (directory, site) = (self.user.client().directory(), self.user.client().site());
+        directory.rings_for(site, directory.usual_faults(site)).first().copied().unwrap_or(RingId::CATALOG)
+    }
+
+    /// Never returns.
+    pub async fn run(&self) {
+        loop {
+            self.looked_at.notified().await;
+            let abandoned = async { while timeout(WINDOW, self.looked_at.notified()).await.is_ok() {} };
+            let tests = join3(self.time_saves(), self.time_reads(), self.spot_check());
+            tokio::select! {
+                () = abandoned => {}
+                _ = join3(self.survey(), self.follow_layout(), tests) => {}
+            }
+            self.report.send_replace(Report::default());
+        }
+    }
+
+    async fn survey(&self) {
+        let mut operator = Operator::remote(self.user.clone());
+        let (mut asked, mut previous) = (keel_net::now(), operator.survey().await);
+        loop {
+            if operator.directory().roster() != self.user.client().directory().roster() {
+                operator = Operator::remote(self.user.clone());
+            }
+            let rings = Vec::from_iter(previous.rings.keys().copied());
+            let watched = operator.watch(&previous, &rings, &[]).await;
+            let servers = Vec::from_iter(operator.directory().servers.keys().copied());
+            let holdings = operator.holdings(&servers).await;
+            let snapshot = Snapshot::of(&operator, &watched, &holdings, &self.lies()).await;
+            let loads = loads(&previous, &watched.survey, watched.asked.since(asked));
+            self.report.send_modify(|report| report.absorb(snapshot, &loads));
+            (asked, previous) = (watched.asked, watched.survey);
+            sleep(PAUSE.max(PAUSE_PER_SERVER * servers.len() as u32)).await;
+        }
+    }
+
+    async fn follow_layout(&self) {
+        loop {
+            // While the catalog is down, the last layout will do.
+            _ = self.user.client().refresh_layout().await;
+            sleep(LAYOUT_PAUSE).await;
+        }
+    }
+
+    /// An empty list of appointments changes nothing, but is ordered, synced and certified as a save is.
+    async fn time_saves(&self) {
+        loop {
+            let key = self.user.client().directory().rings[&self.home_ring()].range.start.clone();
+            let test = async { self.user.submit(&self.user.prepare(key, Op::Appoint(Vec::new()))?).await };
+            let wait = milliseconds_for(test).await;
+            self.report.send_modify(|report| report.save_waits.push(wait));
+            sleep(PAUSE).await;
+        }
+    }
+
+    async fn time_reads(&self) {
+        let key = test_key();
+        loop {
+            let wait = milliseconds_for(self.user.stat(&key, Pick::Latest, Recency::Fresh)).await;
+            self.report.send_modify(|report| report.read_waits.push(wait));
+            sleep(PAUSE).await;
+        }
+    }
+
+    /// Gives each of this site's secondaries the chance to be caught lying. A client keeps to one secondary for the
+    /// catalog, which it draws at random, so each check is made by a new client.
+    async fn spot_check(&self) {
+        let (own, verifier) = (self.user.client(), Verifier::default());
+        loop {
+            let client = Client::new(own.directory(), own.site(), verifier.clone());
+            _ = client
+                .user(keel_net::random_key())
+                .stat(&test_key(), Pick::Latest, Recency::NEVER_BACKWARD)
+                .await;
+            add(&mut self.spotted_lies.lock(), client.lies());
+            sleep(PAUSE).await;
+        }
+    }
+
+    /// How many false answers each server has sent this program.
+    fn lies(&self) -> Lies {
+        let mut lies = self.spotted_lies.lock().clone();
+        add(&mut lies, self.user.client().lies());
+        lies
+    }
+}
+
+impl Report {
+    fn absorb(&mut self, snapshot: Snapshot, loads: &[f64]) {
+        if let Some(before) = &self.snapshot {
+            events::between(before, &snapshot).into_iter().for_each(|event| self.events.push_front(event));
+            self.events.truncate(KEPT_EVENTS);
+            self.total_load.push(Some(loads.iter().sum()));
+            self.busiest_ring_load.push(loads.iter().copied().reduce(f64::max));
+        }
+        self.snapshot = Some(Arc::new(snapshot));
+    }
+}
+
+/// Any key will do, since its absence is proved too.
+fn test_key() -> Key {
+    Key::new(ProjectId::CATALOG, "test")
+}
+
+fn add(total: &mut Lies, more: Lies) {
+    more.into_iter().for_each(|(server, lies)| *total.entry(server).or_default() += lies);
+}
+
+/// Each ring's requests a second.
+fn loads(before: &Survey, after: &Survey, between: Duration) -> Vec<f64> {
+    let updates = after.rings.iter().filter_map(|(id, ring)| Some(ring.updates_since(before.rings.get(id)?)));
+    updates.map(|updates| updates as f64 / between.max(PAUSE).as_secs_f64()).collect()
+}
+
+async fn milliseconds_for<T>(test: impl Future<Output = Result<T, Error>>) -> Option<f64> {
+    let began = Instant::now();
+    timeout(TEST_PATIENCE, test).await.ok()?.ok()?;
+    Some(began.elapsed().as_secs_f64() * 1000.0)
+}

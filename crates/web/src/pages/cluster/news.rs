@@ -1,0 +1,151 @@
+//! What is wrong, and what has happened: liars with the evidence, findings, repairs and events.
+
+use std::collections::VecDeque;
+
+use keel_admin::status::{Finding, Severity};
+use keel_admin::{Progress, Stage, words};
+use keel_client::printable;
+use keel_proof::ServerId;
+use maud::{Markup, html};
+
+use crate::links::Links;
+use crate::monitor::{Event, Health, Snapshot};
+use crate::pages::parts::{Icon, count, icon, time};
+
+/// The most lines in each list.
+const LINES: usize = 8;
+
+pub fn liars(snapshot: &Snapshot, links: Links) -> Markup {
+    let liars = snapshot.servers.iter().filter(|(_, server)| server.health == Health::Liar);
+    html! {
+        @for (id, _) in liars.clone().take(LINES) { (liar(snapshot, *id, links)) }
+        (more(liars.count()))
+    }
+}
+
+fn liar(snapshot: &Snapshot, id: ServerId, links: Links) -> Markup {
+    let exhibits = Vec::from_iter(snapshot.exhibits.iter().filter(|exhibit| exhibit.evidence.culprit == id));
+    let false_answers = snapshot.servers[&id].false_answers;
+    html! {
+        section.card.accusation {
+            div {
+                h2 { (icon(Icon::Warning)) (printable(&snapshot.directory.server_name(id))) " was caught lying" }
+                @if let Some(exhibit) = exhibits.first() {
+                    p { "It signed two statements that contradict each other, which no honest server does." }
+                    p.faint { (printable(&words::charge(&snapshot.directory, &exhibit.evidence))) "." }
+                    p.faint {
+                        @if exhibits.len() > 1 { "There is such evidence in " (exhibits.len()) " rings. " }
+                        "Anyone can check it, with no network: "
+                        code { "keel admin evidence check FILE" }
+                    }
+                }
+                @if false_answers > 0 {
+                    p {
+                        "It sent this site "
+                        (count(false_answers, "answer"))
+                        " that failed verification. Keel threw them away and asked elsewhere."
+                    }
+                    @if exhibits.is_empty() {
+                        p.faint {
+                            "A false answer bears no signature of its sender, so it proves nothing to anyone else."
+                        }
+                    }
+                }
+            }
+            @if let Some(exhibit) = exhibits.first() {
+                a.button href=(links.evidence(exhibit.evidence.ring, id)) { (icon(Icon::Download)) "Evidence" }
+            }
+        }
+    }
+}
+
+pub fn news(snapshot: &Snapshot, events: &VecDeque<Event>) -> Markup {
+    let findings = &snapshot.status.findings;
+    html! {
+        div.row {
+            section.card {
+                h2 { "Findings" }
+                @if findings.is_empty() {
+                    p.faint { "Nothing needs an operator." }
+                }
+                ul.notes {
+                    @for found in findings.iter().take(LINES) { (finding(found)) }
+                }
+                (more(findings.len()))
+            }
+            section.card {
+                h2 { "Repairs under way*" }
+                @if snapshot.repairs.is_empty() {
+                    p.faint { "No server is copying or catching up." }
+                }
+                ul.notes {
+                    @for progress in snapshot.repairs.iter().take(LINES) { (repair(snapshot, progress)) }
+                }
+                (more(snapshot.repairs.len()))
+            }
+            section.card {
+                h2 { "What has happened" }
+                @if events.is_empty() {
+                    p.faint { "Nothing, while this page has been open." }
+                }
+                ul.notes {
+                    @for event in events.iter().take(LINES) {
+                        li.(tone(event.severity)) {
+                            (printable(&event.text))
+                            div.faint data-clock { (time(event.time)) }
+                        }
+                    }
+                }
+            }
+        }
+    }
+}
+
+fn finding(Finding { severity, verified, text, rings }: &Finding) -> Markup {
+    html! {
+        li.(tone(*severity)) {
+            // The text is written for a terminal, with its commands between backticks.
+            @for (index, piece) in printable(text).split('`').enumerate() {
+                @if index % 2 == 1 {
+                    code { (piece) }
+                } @else { (piece) }
+            }
+            @if !verified { "*" }
+            @if let [ring] = &rings[..] {
+                div.faint { "Ring " (ring) }
+            } @else if !rings.is_empty() {
+                div.faint { (rings.len()) " rings" }
+            }
+        }
+    }
+}
+
+fn repair(snapshot: &Snapshot, progress: &Progress) -> Markup {
+    html! {
+        li.warn {
+            (printable(&snapshot.directory.server_name(progress.server)))
+            " "
+            (words::stage(progress))
+            @if let Stage::Copying(copy) = progress.stage {
+                progress value=(copy.bytes) max=(progress.bytes) aria-label="Copied" {}
+            }
+            div.faint { "Ring " (progress.ring) }
+        }
+    }
+}
+
+fn more(lines: usize) -> Markup {
+    html! {
+        @if lines > LINES {
+            p.faint { "And " (lines - LINES) " more." }
+        }
+    }
+}
+
+fn tone(severity: Severity) -> &'static str {
+    match severity {
+        Severity::Fine => "good",
+        Severity::Degraded => "warn",
+        Severity::Stopped => "bad",
+    }
+}

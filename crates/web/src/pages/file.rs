@@ -1,0 +1,217 @@
+//! One version of a file: a preview, the sites that signed for it, and the file's history.
+
+use axum::extract::Query;
+use keel_admin::words::size;
+use keel_client::{Certified, Error, printable};
+use keel_proof::content::Content;
+use keel_proof::{Right, Version, VersionNumber};
+use maud::{Markup, html};
+use serde::Deserialize;
+
+use super::frame::{Tab, project_page};
+use super::parts::{Icon, People, icon, name_of, signers, time};
+use crate::account::Target;
+use crate::content::image_type;
+use crate::failure::Result;
+use crate::links::with;
+
+const PAGE_VERSIONS: u32 = 20;
+const TEXT_PREVIEW_BYTES: u64 = 64_000;
+const IMAGE_PREVIEW_BYTES: u64 = 50_000_000;
+
+const DELETE_QUESTION: &str = "Delete this file? It can be restored while the project keeps old versions.";
+
+#[derive(Deserialize)]
+pub struct View {
+    /// The history starts below this version.
+    before: Option<u64>,
+    /// The version that the user has just restored.
+    restored: Option<u64>,
+}
+
+pub async fn file(target: Target, Query(view): Query<View>) -> Result<Markup> {
+    let (user, key, links, recency) = (target.user(), &target.key, target.links(), target.account.recency);
+    let ((version, evidence), newest, history, right) = tokio::try_join!(
+        target.version(),
+        user.history(key, None, 1, recency),
+        user.history(key, view.before.map(VersionNumber), PAGE_VERSIONS, recency),
+        target.right(),
+    )?;
+    let latest = newest.first().map_or(version.number, |newest| newest.number.max(version.number));
+    let authors = history.iter().chain([&version]).map(|version| version.author);
+    let (people, preview) = tokio::join!(People::of(user, authors), preview(&target, &version));
+    let may_write = right >= Some(Right::Write);
+    let history = history_card(&target, &history, version.number, &people, may_write.then_some(latest));
+
+    let main = html! {
+        @if let Some(restored) = view.restored {
+            p.notice.good role="status" { "Version " (restored) " is back, as a new version." }
+        }
+        @if version.number != latest {
+            p.notice {
+                "This is version "
+                (version.number)
+                ". "
+                a href=(links.file(&key.path)) { "The latest is version " (latest) }
+                "."
+            }
+        }
+        div.columns {
+            div {
+                @if version.content.is_some() {
+                    div.tools {
+                        a #download.button.primary href=(links.content(&key.path, version.number)) {
+                            (icon(Icon::Download))
+                            "Download "
+                            (size(version.size()))
+                        }
+                        @if may_write && version.number == latest {
+                            form
+                                method="post"
+                                action=(links.delete(&key.path, latest))
+                                data-confirm=(DELETE_QUESTION)
+                            {
+                                button #delete { (icon(Icon::Bin)) "Delete" }
+                            }
+                        }
+                    }
+                }
+                section.card.preview aria-label="Preview" { (preview) }
+            }
+            div {
+                (signatures(&target, &version, &evidence))
+                (history)
+            }
+        }
+    };
+    Ok(project_page(&target, Tab::Files, main))
+}
+
+/// `latest` is the version that a restore would follow, or `None` if the user may not write.
+fn history_card(
+    target: &Target,
+    history: &[Version],
+    shown: VersionNumber,
+    people: &People,
+    latest: Option<VersionNumber>,
+) -> Markup {
+    let (links, path) = (target.links(), target.path());
+    let can_restore = |old: &Version, latest| old.number != latest && old.content.is_some();
+    let is_full = history.len() == PAGE_VERSIONS as usize;
+    let continues_below = history.last().filter(|oldest| is_full && oldest.number.0 > 1);
+    html! {
+        section.card {
+            h2 { "History" }
+            ol.history {
+                @for old in history {
+                    li.current[old.number == shown] {
+                        div {
+                            a href=(links.version(path, old.number)) { "Version " (old.number) }
+                            " "
+                            span.faint {
+                                @if old.content.is_some() { (size(old.size())) } @else { "deleted" }
+                            }
+                            div.faint { (time(old.time)) " by " (people.show(&old.author)) }
+                        }
+                        @if let Some(latest) = latest.filter(|latest| can_restore(old, *latest)) {
+                            form method="post" action=(links.restore(path, old.number, latest)) {
+                                button aria-label={ "Restore version " (old.number) } {
+                                    (icon(Icon::Restore))
+                                    "Restore"
+                                }
+                            }
+                        }
+                    }
+                }
+            }
+            @if let Some(oldest) = continues_below {
+                a href=(with(&links.version(path, shown), "before", oldest.number)) { "Older versions" }
+            }
+        }
+    }
+}
+
+/// The rest of the page is worth showing even if the bytes cannot be had.
+async fn preview(target: &Target, version: &Version) -> Markup {
+    let Some(content) = version.content else {
+        return html! {
+            p.empty { "This file was deleted. Restore a version from its history to bring it back." }
+        };
+    };
+    if image_type(target.path()).is_some() && content.size <= IMAGE_PREVIEW_BYTES {
+        return html! {
+            img src=(target.links().content(target.path(), version.number))
+                alt=(printable(name_of(target.path())));
+        };
+    }
+    let is_prose = [".md", ".tex", ".txt"].iter().any(|ending| target.path().ends_with(ending));
+    match text_at_start(target, content).await {
+        Ok(Some(text)) if text.is_empty() => html! {
+            p.empty { "This file is empty." }
+        },
+        Ok(Some(text)) => html! {
+            // HTML drops a newline that follows <pre>, so the file's own first newline needs one before it.
+            pre.prose[is_prose] tabindex="0" { "\n" (text) }
+            @if content.size > TEXT_PREVIEW_BYTES {
+                p.faint { "These are the first " (size(TEXT_PREVIEW_BYTES)) "." }
+            }
+        },
+        Ok(None) => html! {
+            p.empty { "There is no preview for this kind of file." }
+        },
+        Err(error) => {
+            html! {
+                p.empty.warn { "The preview could not be read: " (printable(&error.to_string())) }
+            }
+        }
+    }
+}
+
+/// `None` if the file does not start as UTF-8 text.
+async fn text_at_start(target: &Target, content: Content) -> Result<Option<String>, Error> {
+    let bytes = target.user().fetch(&target.key, content, 0..TEXT_PREVIEW_BYTES).await?;
+    let text = match str::from_utf8(&bytes) {
+        // The preview may end in the middle of a character.
+        Err(flaw) if flaw.error_len().is_none() => str::from_utf8(&bytes[..flaw.valid_up_to()]),
+        text => text,
+    };
+    Ok(text.ok().filter(|text| !text.contains('\0')).map(str::to_owned))
+}
+
+fn signatures(target: &Target, version: &Version, evidence: &Certified<Option<Version>>) -> Markup {
+    let (client, certificate) = (target.user().client(), &evidence.certificate);
+    let (directory, committee) = (client.directory(), client.committee(certificate.head.ring));
+    let signers = signers(target.user(), evidence);
+    html! {
+        section.card.proof {
+            h2 { (icon(Icon::Shield)) "Signed by " (signers.len()) " of " (committee.members.len()) " sites" }
+            ul.chips {
+                @for site in &signers {
+                    li.good { (icon(Icon::Check)) (site) }
+                }
+            }
+            p.faint {
+                "On "
+                (time(certificate.head.time))
+                " they signed a state of the project that holds version "
+                (version.number)
+                ". Keel checked their signatures here. Any "
+                (committee.quorum())
+                " are enough, so it does not wait for more."
+            }
+            a #certificate.button href=(target.links().certificate(target.path(), version.number)) {
+                (icon(Icon::Download))
+                "Certificate"
+            }
+            details {
+                summary { "How anyone can check it" }
+                p.faint { "With the certificate, and no network:" }
+                pre { "keel certificate check FILE.cert --cluster " (directory.cluster) }
+            }
+        }
+    }
+}
+
+pub fn certificate_name(path: &str, number: VersionNumber) -> String {
+    format!("{}.v{number}.cert", name_of(path))
+}

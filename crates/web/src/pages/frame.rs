@@ -1,0 +1,142 @@
+//! What surrounds every page, and the pages that need no account.
+
+use axum::http::StatusCode;
+use keel_client::printable;
+use maud::{DOCTYPE, Markup, html};
+
+use super::parts::{Icon, icon, name, name_of};
+use crate::account::{Account, Target};
+use crate::failure::Failure;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Section {
+    Projects,
+    Cluster,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Tab {
+    Files,
+    Deleted,
+    People,
+}
+
+fn document(title: &str, navigation: Markup, main: Markup) -> Markup {
+    html! {
+        (DOCTYPE)
+        html lang="en" {
+            head {
+                meta charset="utf-8";
+                meta name="viewport" content="width=device-width, initial-scale=1";
+                title { (printable(title)) " · Keel" }
+                link rel="icon" href="/keel.svg";
+                link rel="stylesheet" href="/keel.css";
+                script type="module" src="/keel.js" {}
+            }
+            body {
+                a.skip href="#main" { "Skip to the content" }
+                header.top {
+                    div {
+                        span.brand {
+                            img src="/keel.svg" alt="" width="26" height="26";
+                            span { "Keel" }
+                        }
+                        (navigation)
+                    }
+                }
+                main #main tabindex="-1" { (main) }
+            }
+        }
+    }
+}
+
+pub fn page(account: &Account, section: Section, title: &str, main: Markup) -> Markup {
+    let (links, client) = (account.links(), account.user.client());
+    let directory = client.directory();
+    let navigation = html! {
+        nav aria-label="Sections" {
+            a href=(links.projects()) aria-current=[(section == Section::Projects).then_some("true")] {
+                "Projects"
+            }
+            a href=(links.cluster()) aria-current=[(section == Section::Cluster).then_some("true")] {
+                "Cluster"
+            }
+        }
+        span.place {
+            (printable(&directory.founding.name))
+            ", from "
+            (printable(&directory.site_name(client.site())))
+        }
+        form method="post" action=(links.sign_out()) {
+            button { "Sign out" }
+        }
+    };
+    document(title, navigation, main)
+}
+
+/// A page within a project, under the path to the target and the project's tabs.
+pub fn project_page(target: &Target, tab: Tab, main: Markup) -> Markup {
+    let (links, path) = (target.links(), target.path());
+    let folder = &path[..path.rfind('/').map_or(0, |slash| slash + 1)];
+    let tabs = [
+        (Tab::Files, Icon::Folder, "Files", links.folder(folder)),
+        (Tab::Deleted, Icon::Bin, "Deleted", links.deleted(folder)),
+        (Tab::People, Icon::People, "People", links.people()),
+    ];
+    let main = html! {
+        h1.path {
+            a href=(links.folder("")) { (target.project.name) }
+            @for (slash, _) in folder.match_indices('/') {
+                span.slash { "/" }
+                a href=(links.folder(&path[..=slash])) { (name(name_of(&path[..=slash]))) }
+            }
+            @if folder != path {
+                span.slash { "/" }
+                (name(&path[folder.len()..]))
+            }
+        }
+        nav.tabs aria-label="Project" {
+            @for (this, symbol, label, link) in tabs {
+                a href=(link) aria-current=[(this == tab).then_some("true")] { (icon(symbol)) (label) }
+            }
+        }
+        (main)
+    };
+    page(&target.account, Section::Projects, &format!("{}/{path}", target.project.name), main)
+}
+
+pub fn sign_in(complaint: Option<&str>) -> Markup {
+    let main = html! {
+        form.card.alone method="post" action="/" {
+            h1 { "Sign in" }
+            @if let Some(complaint) = complaint {
+                p #failure.notice.bad role="alert" { (complaint) }
+            }
+            p {
+                "Open the address that "
+                code { "keel web" }
+                " printed, or paste its token here."
+            }
+            label for="token" { "Token" }
+            input #token name="token" type="password" autocomplete="current-password" required autofocus;
+            button.primary { "Sign in" }
+        }
+    };
+    document("Sign in", html! {}, main)
+}
+
+/// The script shows `#failure` in place, when it was the script that asked.
+pub fn failure(heading: &str, detail: &str) -> Markup {
+    let main = html! {
+        div.card.alone {
+            h1 { (heading) }
+            p #failure { (printable(detail)) }
+            button data-back { "Go back" }
+        }
+    };
+    document(heading, html! {}, main)
+}
+
+pub async fn not_found() -> Failure {
+    Failure::new(StatusCode::NOT_FOUND, "there is no such page")
+}

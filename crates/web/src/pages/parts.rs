@@ -1,0 +1,142 @@
+//! Small pieces that several pages show: names, people, times and icons.
+
+use std::collections::BTreeMap;
+
+use keel_admin::words;
+use keel_client::{Certified, Identity, IdentityKind, User, printable};
+use keel_proof::{PublicKey, Right, Time};
+use maud::{Markup, html};
+
+#[derive(Clone, Copy)]
+pub enum Icon {
+    Bin,
+    Check,
+    Cross,
+    Download,
+    File,
+    Folder,
+    Image,
+    People,
+    Plus,
+    Restore,
+    Shield,
+    Upload,
+    Warning,
+}
+
+/// The people behind some keys, as the catalog names them.
+pub struct People {
+    me: PublicKey,
+    identities: BTreeMap<PublicKey, Identity>,
+}
+
+impl People {
+    pub async fn of(user: &User, keys: impl IntoIterator<Item = PublicKey>) -> Self {
+        Self { me: user.key(), identities: user.identities(Vec::from_iter(keys)).await }
+    }
+
+    pub fn show(&self, key: &PublicKey) -> Markup {
+        self.identities.get(key).map_or_else(
+            || {
+                html! {
+                    code { (format!("{key:.8}")) }
+                }
+            },
+            |who| person(who, self.me),
+        )
+    }
+}
+
+/// The start of the key is always shown, since two people may have the same name.
+pub fn person(who: &Identity, me: PublicKey) -> Markup {
+    html! {
+        @match &who.kind {
+            _ if who.key == me => { "you" }
+            IdentityKind::User { name: user, revoked } => {
+                (name(user))
+                @if *revoked { " (revoked)" }
+            }
+            IdentityKind::Group { name: group } => { "the group " (name(group)) }
+            IdentityKind::NotEnrolled => { "a guest" }
+            IdentityKind::Unknown => {}
+        }
+        " "
+        code.key title=(who.key) { (format!("{:.8}", who.key)) }
+    }
+}
+
+/// A name that someone else chose. Its invisible characters are spelt out, and it cannot reorder the text around it.
+pub fn name(text: &str) -> Markup {
+    html! {
+        bdi {
+            @if text.is_empty() {
+                em { "(no name)" }
+            } @else { (printable(text)) }
+        }
+    }
+}
+
+/// The last part of a file's or a folder's path.
+pub fn name_of(path: &str) -> &str {
+    path.strip_suffix('/').unwrap_or(path).rsplit('/').next().unwrap_or_default()
+}
+
+/// In UTC, until the script has turned it into the reader's own time.
+pub fn time(time: Time) -> Markup {
+    let text = words::date(time);
+    html! {
+        time datetime=(text) { (text) }
+    }
+}
+
+pub fn count(number: u64, noun: &str) -> String {
+    format!("{number} {noun}{}", if number == 1 { "" } else { "s" })
+}
+
+pub fn right(right: Right) -> &'static str {
+    match right {
+        Right::Read => "Reader",
+        Right::Write => "Writer",
+        Right::Own => "Owner",
+    }
+}
+
+/// The sites whose members signed a certificate.
+pub fn signers<T>(user: &User, evidence: &Certified<T>) -> Vec<String> {
+    words::signers(&user.client().directory(), evidence).iter().map(|site| printable(site)).collect()
+}
+
+/// A line that says who vouches for the page.
+pub fn verified<T>(user: &User, what: &str, evidence: &Certified<T>) -> Markup {
+    html! {
+        p.verified {
+            (icon(Icon::Shield))
+            span { (what) " was verified here. Signed by " (signers(user, evidence).join(", ")) "." }
+        }
+    }
+}
+
+pub fn icon(icon: Icon) -> Markup {
+    let outline = match icon {
+        Icon::Bin => "M4 7h16M9 7V4h6v3M6 7l1 13h10l1-13M10 11v5M14 11v5",
+        Icon::Check => "M5 13l4.5 4.5L19 7",
+        Icon::Cross => "M6 6l12 12M18 6L6 18",
+        Icon::Download => "M12 4v11M7 10l5 5 5-5M5 20h14",
+        Icon::File => "M6 3h8l5 5v13H6zM14 3v5h5",
+        Icon::Folder => "M3 5h6l2 3h10v11H3z",
+        Icon::Image => "M4 4h16v16H4zM4 17l5-6 4 5 2-2 5 5M15.5 8.5h.01",
+        Icon::People => {
+            "M9 4a3.5 3.5 0 1 0 .01 0M3 20c0-7 12-7 12 0M16 4.5a3.3 3.3 0 0 1 0 6.5M18 15c2 .8 3 2.5 3 5"
+        }
+        Icon::Plus => "M12 5v14M5 12h14",
+        Icon::Restore => "M4 5v5h5M4.5 10a8 8 0 1 1 .5 5.5",
+        Icon::Shield => "M12 3l8 3v6c0 4.5-3.5 7.5-8 9-4.5-1.5-8-4.5-8-9V6zM8.5 12l2.5 2.5 4.5-5",
+        Icon::Upload => "M12 16V5M7 10l5-5 5 5M5 20h14",
+        Icon::Warning => "M12 3.5L22 20H2zM12 10v4.5M12 17.2v.01",
+    };
+    html! {
+        svg.icon viewBox="0 0 24 24" aria-hidden="true" {
+            path d=(outline) {}
+        }
+    }
+}

@@ -1,0 +1,127 @@
+//! Starting the site, and the table of its routes.
+
+use std::io;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::Router;
+use axum::http::header::CONTENT_TYPE;
+use axum::middleware::{from_fn, from_fn_with_state, map_response};
+use axum::routing::{MethodRouter, get, post};
+use hyper_util::service::TowerToHyperService;
+use keel_client::{Error, Keeper, Profile, Recency};
+use keel_http::{Listener, Tls};
+use tokio::task::JoinSet;
+
+use crate::account::{self, Account};
+use crate::guard::{self, Credentials};
+use crate::monitor::Monitor;
+use crate::{content, forms, pages};
+
+pub struct Options {
+    pub listen: SocketAddr,
+    pub tls: Option<Tls>,
+    pub recency: Recency,
+    /// How long a request waits for the cluster, if not the client's usual time.
+    pub patience: Option<Duration>,
+}
+
+/// A running site. It serves until it is dropped.
+pub struct Site {
+    url: String,
+    tokens: Vec<String>,
+    _tasks: JoinSet<()>,
+}
+
+impl Default for Options {
+    /// Fresh reads over HTTP, on any free port of the loopback address.
+    fn default() -> Self {
+        Self { listen: ([127, 0, 0, 1], 0).into(), tls: None, recency: Recency::Fresh, patience: None }
+    }
+}
+
+impl Site {
+    /// Serves the user of `profile`, from that profile's site, and the users of the `others`. Must be called within
+    /// a tokio runtime.
+    pub fn start(profile: &Profile, others: &[Profile], options: &Options) -> Result<Self, Error> {
+        let listener = Listener::bind(options.listen, options.tls.as_ref())?;
+        let client = profile.connect()?.client().clone();
+        // The monitor has a session of its own, so that its tests cause no writes to the profile.
+        let monitor = Arc::new(Monitor::new(client.user(profile.key().clone())));
+
+        let mut accounts = Vec::<Arc<Account>>::new();
+        for theirs in [profile].into_iter().chain(others) {
+            let refuse =
+                |why| Error::io(format!("cannot serve {}", theirs.folder().display()))(io::Error::other(why));
+            if theirs.directory().cluster != profile.directory().cluster {
+                return Err(refuse("it is a profile of another cluster"));
+            }
+            let credentials = Credentials::of(theirs, options.tls.is_some())?;
+            if accounts.iter().any(|other| other.credentials.token() == credentials.token()) {
+                return Err(refuse("an earlier profile has the same web.token"));
+            }
+            let user = client.user(theirs.key().clone());
+            let user = options.patience.map_or(user.clone(), |patience| user.with_patience(patience));
+            let keeper = Keeper::new(theirs.clone(), user.clone())?;
+            let monitor = Arc::clone(&monitor);
+            accounts.push(Arc::new(Account { user, keeper, recency: options.recency, credentials, monitor }));
+        }
+
+        let url = listener.url().to_owned();
+        let tokens = accounts.iter().map(|account| account.credentials.token().to_owned()).collect();
+        let mut tasks = JoinSet::new();
+        tasks.spawn(listener.serve(TowerToHyperService::new(routes(accounts))));
+        tasks.spawn(async move { monitor.run().await });
+        tasks.spawn(async move { client.warm(&[]).await });
+        Ok(Self { url, tokens, _tasks: tasks })
+    }
+
+    pub fn url(&self) -> &str {
+        &self.url
+    }
+
+    /// For each profile in turn, the address that signs its user in. Each holds that user's token.
+    pub fn sign_in_urls(&self) -> Vec<String> {
+        self.tokens.iter().map(|token| format!("{}/?token={token}", self.url)).collect()
+    }
+}
+
+fn routes(accounts: Vec<Arc<Account>>) -> Router {
+    let mut router = Router::new()
+        .route("/", get(guard::sign_in).post(guard::sign_in))
+        .route("/keel.css", asset("text/css; charset=utf-8", include_str!("../assets/keel.css")))
+        .route("/keel.js", asset("text/javascript; charset=utf-8", include_str!("../assets/keel.js")))
+        .route("/keel.svg", asset("image/svg+xml", include_str!("../assets/keel.svg")))
+        .fallback(pages::not_found)
+        .with_state(Arc::from(accounts.as_slice()));
+    for account in accounts {
+        router = router.nest(account.credentials.prefix(), routes_of(Arc::clone(&account)));
+    }
+    router.layer(from_fn(guard::refuse_other_origins)).layer(map_response(guard::confine))
+}
+
+/// One user's routes. No GET changes a file or a right.
+fn routes_of(account: Arc<Account>) -> Router {
+    Router::new()
+        .route("/projects", get(pages::projects).post(forms::create_project))
+        .route("/projects/{project}", get(pages::folder).post(forms::create_folder))
+        .route("/projects/{project}/file", get(pages::file))
+        .route("/projects/{project}/content", get(content::download).put(content::upload))
+        .route("/projects/{project}/latest", get(content::latest))
+        .route("/projects/{project}/certificate", get(content::certificate))
+        .route("/projects/{project}/deleted", get(pages::deleted))
+        .route("/projects/{project}/delete", post(forms::delete))
+        .route("/projects/{project}/restore", post(forms::restore))
+        .route("/projects/{project}/people", get(pages::people).post(forms::share))
+        .route("/cluster", get(pages::cluster))
+        .route("/cluster/evidence", get(content::evidence))
+        .route("/sign-out", post(guard::sign_out))
+        .route_layer(from_fn_with_state(Arc::clone(&account), account::never_backward))
+        .route_layer(from_fn_with_state(Arc::clone(&account), guard::require_session))
+        .with_state(account)
+}
+
+fn asset<S: Clone + Send + Sync + 'static>(media_type: &'static str, text: &'static str) -> MethodRouter<S> {
+    get(async move || ([(CONTENT_TYPE, media_type)], text))
+}

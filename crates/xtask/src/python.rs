@@ -1,0 +1,58 @@
+//! The tests that are in Python, because S3's tools and a browser's driver are, and pinned tools from Python's packages.
+
+use std::ffi::OsString;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::{env, fs};
+
+use anyhow::{Context, Result, ensure};
+
+use crate::{cargo, root, run};
+
+/// Runs pytest on the tests of this crate, with `keel` and `keel-lab` on the path.
+pub fn test(name: &str, arguments: &[String]) -> Result<()> {
+    cargo("build --locked --package keel-cli --package keel-lab", &[])?;
+    let tests = format!("crates/{name}/tests");
+    let tools = install(name, &Path::new(&tests).join("requirements.txt"))?;
+    let path = path_with([programs()?, tools.clone()])?;
+    run(Command::new(tools.join("pytest")).arg(tests).args(arguments).env("PATH", path))
+}
+
+/// No pinned package holds a browser, so the contributor installs one.
+pub fn require_browser() -> Result<()> {
+    let path = env::var_os("PATH").unwrap_or_default();
+    ensure!(
+        env::split_paths(&path).any(|folder| folder.join("chromedriver").is_file()),
+        "the web site's tests drive Chromium, and there is no chromedriver on the path. Install both:\n  \
+         Debian:  sudo apt-get install chromium chromium-driver\n  \
+         Fedora:  sudo dnf install chromium chromedriver\n\
+         Any Chrome with its matching chromedriver will do too."
+    );
+    Ok(())
+}
+
+/// Installs the pinned tools, unless they are there from last time. Returns the folder of their commands.
+pub fn install(name: &str, pins: &Path) -> Result<PathBuf> {
+    let folder = programs()?.with_file_name(format!("{name}-tools"));
+    let (pins, installed) = (root().join(pins), folder.join("installed.txt"));
+    if fs::read(&installed).ok() != Some(fs::read(&pins)?) {
+        eprintln!("installing the tools for {name} in {}", folder.display());
+        run(Command::new("python3").args(["-m", "venv", "--clear"]).arg(&folder))
+            .context("this needs Python 3.11 or later, with venv")?;
+        let install = ["install", "--quiet", "--no-deps", "--no-compile", "--requirement"];
+        run(Command::new(folder.join("bin/pip")).args(install).arg(&pins))?;
+        fs::copy(pins, installed)?;
+    }
+    Ok(folder.join("bin"))
+}
+
+/// A value for `PATH` in which these folders come first.
+pub fn path_with(folders: impl IntoIterator<Item = PathBuf>) -> Result<OsString> {
+    let path = env::var_os("PATH").unwrap_or_default();
+    Ok(env::join_paths(folders.into_iter().chain(env::split_paths(&path)))?)
+}
+
+/// The folder of this program, in which cargo builds `keel` and `keel-lab` too.
+pub fn programs() -> Result<PathBuf> {
+    Ok(env::current_exe()?.parent().context("xtask is in no folder")?.to_owned())
+}
