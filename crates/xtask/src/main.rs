@@ -1,5 +1,6 @@
 //! The project's own chores, run as `cargo xtask`.
 
+mod dist;
 mod mutants;
 mod python;
 mod spec;
@@ -27,6 +28,8 @@ enum Task {
         #[arg(trailing_var_arg = true, allow_hyphen_values = true)]
         arguments: Vec<String>,
     },
+    /// Build a stripped binary, and pack it as a tarball, a Debian package and a Python wheel, in target/packages.
+    Dist,
     /// Run the simulator: `--seeds N` for many seeds, or `--seed S` to replay one.
     #[command(disable_help_flag = true)]
     Sim {
@@ -58,6 +61,7 @@ fn main() -> anyhow::Result<()> {
         }
         Task::S3 { arguments } => python::test("s3", &arguments),
         Task::Web { arguments } => python::require_browser().and_then(|()| python::test("web", &arguments)),
+        Task::Dist => dist::make(),
         Task::Sim { arguments } => cargo("run --release --package keel-sim --", &arguments),
         Task::Mutants { names } => mutants::hunt(&names),
     }

@@ -1,0 +1,54 @@
+//! The Debian package. Its own files are in `deploy/debian/`.
+
+use std::fs;
+use std::path::Path;
+use std::process::Command;
+
+use anyhow::{Context, Result};
+
+use super::{GLIBC, VERSION, copy_tree, output, write, write_program};
+use crate::{root, run};
+
+/// The unit that `keel admin init` writes for a server that has no package.
+const SERVER_UNIT: &str = include_str!("../../../cli/src/commands/admin/keel.service");
+
+pub fn pack(tree: &Path, work: &Path, out: &Path) -> Result<()> {
+    let architecture = output(Command::new("dpkg").arg("--print-architecture"))
+        .context("the tarball and the wheel are made, but the Debian package needs dpkg")?;
+    let source = |name: &str| fs::read_to_string(root().join("deploy/debian").join(name));
+    let usr = work.join("usr");
+    copy_tree(tree, &usr)?;
+    follow_debians_layout(&usr)?;
+    write(&usr.join("share/doc/keel/copyright"), source("copyright")?)?;
+
+    let units = work.join("lib/systemd/system");
+    write(
+        &units.join("keel.service"),
+        SERVER_UNIT.replace(" {name}", "").replace("{folder}", "/var/lib/keel"),
+    )?;
+    write(&units.join("keel-gateway@.service"), source("keel-gateway@.service")?)?;
+    for gateway in ["s3", "web"] {
+        write(&work.join(format!("etc/keel/{gateway}.conf")), source(&format!("{gateway}.conf"))?)?;
+    }
+
+    let kibibytes = output(Command::new("du").args(["-sk", "--apparent-size"]).arg(work))?;
+    let control = source("control")?
+        .replace("{version}", VERSION)
+        .replace("{architecture}", architecture.trim())
+        .replace("{glibc}", GLIBC)
+        .replace("{size}", kibibytes.split_whitespace().next().unwrap_or_default());
+    write(&work.join("DEBIAN/control"), control)?;
+    write(&work.join("DEBIAN/conffiles"), "/etc/keel/s3.conf\n/etc/keel/web.conf\n")?;
+    for script in ["postinst", "prerm", "postrm"] {
+        write_program(&work.join("DEBIAN").join(script), source(script)?)?;
+    }
+    run(Command::new("chmod").args(["-R", "u=rwX,go=rX"]).arg(work))?;
+    output(Command::new("dpkg-deb").args(["--root-owner-group", "-Zxz", "--build"]).arg(work).arg(out))
+        .map(drop)
+}
+
+fn follow_debians_layout(usr: &Path) -> Result<()> {
+    fs::rename(usr.join("share/zsh/site-functions"), usr.join("share/zsh/vendor-completions"))?;
+    fs::remove_file(usr.join("share/doc/keel/LICENSE"))?;
+    run(Command::new("gzip").args(["--best", "--no-name", "--recursive"]).arg(usr.join("share/man")))
+}

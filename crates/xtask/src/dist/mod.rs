@@ -1,0 +1,114 @@
+//! `cargo xtask dist`: one stripped binary, packed as a tarball, a Debian package and a Python wheel.
+//!
+//! Each starts from the same tree of `bin/` and `share/`. docs/install.md says how each is installed.
+
+mod debian;
+mod wheel;
+
+use std::env::consts::ARCH;
+use std::fs;
+use std::os::unix::fs::PermissionsExt;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use anyhow::{Context, Result, ensure};
+
+use crate::{python, root, run};
+
+const VERSION: &str = env!("CARGO_PKG_VERSION");
+
+/// The oldest C library that the binary runs with. A computing cluster's login node is often many years old.
+const GLIBC: &str = "2.17";
+
+const LARGEST_BINARY_BYTES: u64 = 30_000_000;
+
+/// Each shell, and where it looks for completions under a prefix.
+const COMPLETIONS: [(&str, &str); 3] = [
+    ("bash", "share/bash-completion/completions/keel"),
+    ("fish", "share/fish/vendor_completions.d/keel.fish"),
+    ("zsh", "share/zsh/site-functions/_keel"),
+];
+
+pub fn make() -> Result<()> {
+    let target = python::programs()?.parent().context("xtask is in no build folder")?.to_owned();
+    let tools = python::install("dist", Path::new("deploy/requirements.txt"))?;
+    let binary = build(&tools, &target)?;
+    let bytes = fs::metadata(&binary)?.len();
+    ensure!(bytes < LARGEST_BINARY_BYTES, "the binary has grown to {bytes} bytes");
+
+    let (out, work) = (empty_folder(target.join("packages"))?, empty_folder(target.join("packaging"))?);
+    let name = format!("keel-{VERSION}-{ARCH}-linux");
+    let tree = work.join(&name);
+    lay_out(&binary, &tree)?;
+    let tarball = out.join(format!("{name}.tar.gz"));
+    run(Command::new("tar")
+        .args(["--owner=0", "--group=0", "-czf"])
+        .arg(tarball)
+        .arg("-C")
+        .arg(&work)
+        .arg(&name))?;
+    wheel::pack(&tree, &work.join("wheel"), &tools, &out)?;
+    debian::pack(&tree, &work.join("debian"), &out)?;
+
+    let mut names = fs::read_dir(&out)?.map(|entry| Ok(entry?.file_name())).collect::<Result<Vec<_>>>()?;
+    names.sort();
+    write(&out.join("SHA256SUMS"), output(Command::new("sha256sum").args(&names).current_dir(&out))?)?;
+    println!("The binary has {:.1} MB. In {}:", bytes as f64 / 1e6, out.display());
+    for name in names {
+        println!("  {:>5.1} MB  {}", fs::metadata(out.join(&name))?.len() as f64 / 1e6, name.display());
+    }
+    Ok(())
+}
+
+/// Zig's linker can link against an older C library than the one that this machine has.
+fn build(tools: &Path, target: &Path) -> Result<PathBuf> {
+    let triple = format!("{ARCH}-unknown-linux-gnu");
+    let mut cargo = Command::new(tools.join("cargo-zigbuild"));
+    cargo.args("zigbuild --locked --package keel-cli --profile dist --target".split(' '));
+    run(cargo.arg(format!("{triple}.{GLIBC}")).env("PATH", python::path_with([tools.to_owned()])?))?;
+    Ok(target.join(triple).join("dist/keel"))
+}
+
+/// Writes what belongs under a prefix such as `/usr`.
+fn lay_out(binary: &Path, tree: &Path) -> Result<()> {
+    write_program(&tree.join("bin/keel"), fs::read(binary)?)?;
+    run(Command::new(binary).arg("manual").arg(tree.join("share/man/man1")))?;
+    for (shell, file) in COMPLETIONS {
+        write(&tree.join(file), output(Command::new(binary).args(["completions", shell]))?)?;
+    }
+    let documents = tree.join("share/doc/keel");
+    copy_tree(&root().join("docs"), &documents.join("docs"))?;
+    for name in ["LICENSE", "README.md", "deploy/alerts.yml"] {
+        write(&documents.join(name), fs::read(root().join(name))?)?;
+    }
+    Ok(())
+}
+
+fn empty_folder(folder: PathBuf) -> Result<PathBuf> {
+    if folder.exists() {
+        fs::remove_dir_all(&folder)?;
+    }
+    fs::create_dir_all(&folder)?;
+    Ok(folder)
+}
+
+fn write(file: &Path, bytes: impl AsRef<[u8]>) -> Result<()> {
+    let written = file.parent().map_or(Ok(()), fs::create_dir_all).and_then(|()| fs::write(file, bytes));
+    written.with_context(|| format!("cannot write {}", file.display()))
+}
+
+fn write_program(file: &Path, bytes: impl AsRef<[u8]>) -> Result<()> {
+    write(file, bytes)?;
+    Ok(fs::set_permissions(file, fs::Permissions::from_mode(0o755))?)
+}
+
+fn copy_tree(from: &Path, to: &Path) -> Result<()> {
+    to.parent().map_or(Ok(()), fs::create_dir_all)?;
+    run(Command::new("cp").arg("-RT").arg(from).arg(to))
+}
+
+fn output(command: &mut Command) -> Result<String> {
+    let output = command.output().with_context(|| format!("cannot run {command:?}"))?;
+    ensure!(output.status.success(), "{command:?} failed: {}", String::from_utf8_lossy(&output.stderr));
+    Ok(String::from_utf8(output.stdout)?)
+}
