@@ -1,4 +1,4 @@
-//! Chances that a seed replays exactly.
+//! Random numbers that a seed replays exactly.
 
 use keel_proof::{Blob, Hash};
 
@@ -14,7 +14,7 @@ impl Dice {
         self.0
     }
 
-    /// 0 if `bound` is.
+    /// A number below `bound`, or 0 if `bound` is 0.
     pub fn below(&mut self, bound: usize) -> usize {
         let hash = self.hash();
         u32::from_le_bytes(std::array::from_fn(|index| hash.0[index])) as usize % bound.max(1)

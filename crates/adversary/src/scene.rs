@@ -1,4 +1,4 @@
-//! What an attack is given to work with, and the shape that every attack has.
+//! The trait that every attack implements, and the context that an attack runs in.
 
 use keel_machine::{Instant, Now, Peer};
 use keel_proof::{RingId, ServerId};
@@ -9,19 +9,19 @@ use crate::dice::Dice;
 use crate::insider::Insider;
 use crate::{Campaign, Tally};
 
-/// Stands between the honest machine and the network. By default everything passes.
+/// An attack, as a filter between the honest machine and the network. By default every message passes.
 pub(crate) trait Tactic: Send {
-    /// What the honest machine hears in place of this.
+    /// Returns the message that the honest machine receives in place of this message, if any.
     fn incoming(&mut self, _scene: &mut Scene, _from: Peer, message: Message) -> Option<Message> {
         Some(message)
     }
 
-    /// What the peer hears in place of this.
+    /// Returns the message that the peer receives in place of this message, if any.
     fn outgoing(&mut self, _scene: &mut Scene, _to: Peer, message: Message) -> Option<Message> {
         Some(message)
     }
 
-    /// Lets go of what it has held for long enough, or of everything once the campaign is over.
+    /// Sends the held messages that have waited long enough, or all of them once the campaign is over.
     fn release(&mut self, _scene: &mut Scene, _everything: bool) {}
 
     fn deadline(&self) -> Option<Instant> {
@@ -38,7 +38,7 @@ pub(crate) struct Scene<'a> {
     pub own: &'a mut OwnMessages,
 }
 
-/// What attacks add to the traffic. No other attack sees it.
+/// The messages that attacks add to the traffic. These pass through no other attack.
 #[derive(Default)]
 pub(crate) struct OwnMessages {
     pub for_peers: Vec<(Peer, Message)>,
@@ -50,7 +50,7 @@ impl Scene<'_> {
         self.tally.count();
     }
 
-    /// Counts an act, for a tactic that returns this in place of a message.
+    /// Drops a message, and counts that as one act of the attack. It always returns `None`.
     pub fn swallow(&self) -> Option<Message> {
         self.acted();
         None
@@ -74,7 +74,7 @@ impl Scene<'_> {
         self.insider.leader(ring).is_some_and(|leader| self.colludes(leader))
     }
 
-    /// The members that are not in on it, nearest to the home first.
+    /// The ring's members that are not accomplices, nearest to the home first.
     pub fn victims(&self, ring: RingId) -> Vec<ServerId> {
         self.others(ring).filter(|server| !self.colludes(*server)).collect()
     }

@@ -6,13 +6,13 @@ use std::{fmt, ops::Deref};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
-/// The most that is allocated on a peer's word alone.
+/// The most bytes that are allocated because a peer's length says so, before those bytes have been read.
 const TRUSTED_BYTES: usize = 64 * 1024;
 
-/// The same for a blob by itself, which may be a slice of a whole chunk.
+/// The same limit for a blob that is decoded alone, which may be a slice of a whole chunk.
 const WHOLE_BYTES: usize = 1088 * 1024;
 
-/// Of one among many.
+/// The likely size of each blob in a list, such as a node in a proof.
 const LIKELY_BYTES: usize = 1024;
 
 #[derive(Clone, Default, PartialEq, Eq, PartialOrd, Ord)]

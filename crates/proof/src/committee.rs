@@ -30,11 +30,11 @@ pub struct Member {
     pub site: SiteId,
     /// The server's lasting key, which vouches for a new voting key.
     pub identity: PublicKey,
-    /// Lives and dies with the server's vote log.
+    /// The key that signs the member's statements. It is stored in the vote log, and is lost with that log.
     pub voting: PublicKey,
 }
 
-/// The keys that a primary brings to a seat. The catalog has one of its own, which serves for one epoch.
+/// A primary's voting keys. The key for the catalog is separate, because it serves for only one epoch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct VotingKeys<K = PublicKey> {
     pub rings: K,
@@ -51,8 +51,8 @@ pub struct Committee {
     pub first_view: View,
     /// After a recovery, the head that this epoch builds on. Otherwise it builds on a handover.
     pub recovered_from: Option<Hash>,
-    /// The digest of the order that appointed the administrators, or `None` under the founders. Those whom
-    /// that order replaced have no say in this epoch.
+    /// The digest of the order that appointed the administrators, or `None` under the founders. The administrators
+    /// whom that order replaced have no say in this epoch.
     pub appointment: Option<Hash>,
     /// The home member first, and then the order in which the others lead.
     pub members: Vec<Member>,
@@ -76,7 +76,7 @@ impl KeyRange {
         Self { start: Key::new(project, ""), end: Key::new(ProjectId(project.0.saturating_add(1)), "") }
     }
 
-    /// All of each project that this range meets.
+    /// This range, widened to the whole of each project that it meets.
     pub fn whole_projects(&self) -> Self {
         let end = if self.end.path.is_empty() { self.end.clone() } else { Self::of(self.end.project).end };
         Self { start: Key::new(self.start.project, ""), end }
@@ -96,7 +96,7 @@ impl KeyRange {
         self.start.project <= project && Key::new(project, "") < self.end
     }
 
-    /// Whether all of them are.
+    /// Whether all of the project's files are in this range.
     pub fn encloses(&self, project: ProjectId) -> bool {
         self.start <= Key::new(project, "") && project < self.end.project
     }
@@ -160,7 +160,7 @@ impl Committee {
         Statement { cluster: self.cluster, ring: self.ring, epoch: self.epoch, claim }
     }
 
-    /// Refuses a ring that could not keep the promises.
+    /// Refuses a committee whose size, sites or keys would make its quorums unsafe.
     pub fn check_shape(&self) -> Result<(), Invalid> {
         fn distinct<T: Ord>(members: &[Member], by: impl Fn(&Member) -> T) -> bool {
             members.iter().map(by).collect::<BTreeSet<_>>().len() == members.len()

@@ -6,6 +6,7 @@ use crate::{
     Ballot, ClusterId, Committee, Entry, Epoch, Hash, Height, KeyRange, Position, RingId, Time, View,
 };
 
+/// A block's header. It names its parent, its batch and the state after that batch, and it is what members vote on.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Head {
     pub cluster: ClusterId,
@@ -24,9 +25,10 @@ pub struct Head {
     pub updates: u64,
 }
 
+/// The requests of one block, in the order in which they apply.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Batch {
-    /// The view in which it was first proposed.
+    /// The view in which the batch was first proposed.
     pub view: View,
     pub entries: Vec<Entry>,
 }
@@ -47,7 +49,8 @@ impl Head {
         Ballot { position: Position { view, height: self.height }, head: self.hash() }
     }
 
-    /// One successor is a change of members. Two are a split.
+    /// The hash by which a handover names the next committees: one for a change of members or keys, and two for a
+    /// split.
     pub fn digest_of_successors(successors: &[Committee]) -> Hash {
         Hash::of("keel/successors/1", successors)
     }

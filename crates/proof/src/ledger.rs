@@ -12,11 +12,12 @@ const THIRTY_DAYS: u64 = 30 * 24 * 3600;
 /// An owner's choices. An old version is kept only while both limits allow it. The latest is always kept.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Settings {
-    /// Counted from when the version was replaced, not from when it was saved. `None` is for ever.
+    /// How long an old version is kept, counted from when it was replaced and not from when it was saved. `None` is
+    /// for ever.
     pub keep_seconds: Option<u64>,
     /// A version is kept while at most this many versions have followed it, rolled back ones aside.
     pub keep_versions: Option<u64>,
-    /// For [`Ledger::bytes`] of all the project's rings together.
+    /// The owners' limit on [`Ledger::bytes`], summed over all the project's rings.
     pub quota: Option<u64>,
     /// How much of the quota belongs to the project's other rings.
     pub reserved: u64,
@@ -36,7 +37,7 @@ pub enum Setting {
 /// The administrators' quota for a project. It applies beside the owners' own quota, and no owner can change it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Cap {
-    /// For [`Ledger::bytes`] of all the project's rings together.
+    /// The limit on [`Ledger::bytes`], summed over all the project's rings.
     pub bytes: Option<u64>,
     /// How much of the cap belongs to the project's other rings.
     pub reserved: u64,
@@ -56,7 +57,7 @@ pub struct Ledger {
     pub frozen: bool,
     /// Live files.
     pub files: u64,
-    /// Of the latest versions, and of the parts of unfinished uploads.
+    /// The sizes of the latest versions and of the parts of unfinished uploads, together.
     pub live_bytes: u64,
     pub old_versions: u64,
     pub old_bytes: u64,
@@ -142,7 +143,7 @@ impl Ledger {
         }
     }
 
-    /// For a part of this size, or with 0 for an upload that has just begun.
+    /// Counts a part of this size, or with 0 an upload that has just begun.
     pub fn add_upload_record(&mut self, bytes: u64) {
         self.upload_records += 1;
         self.live_bytes = self.live_bytes.saturating_add(bytes);
@@ -153,13 +154,13 @@ impl Ledger {
         self.live_bytes = self.live_bytes.saturating_sub(bytes);
     }
 
-    /// With its parts.
+    /// Stops counting an upload and its parts.
     pub fn remove_upload(&mut self, upload: &Upload) {
         self.upload_records = self.upload_records.saturating_sub(1 + u64::from(upload.parts));
         self.live_bytes = self.live_bytes.saturating_sub(upload.bytes);
     }
 
-    /// Counts in another ring's part of the same project.
+    /// Adds another ring's part of the same project.
     pub fn add(&mut self, part: &Self) {
         self.files = self.files.saturating_add(part.files);
         self.live_bytes = self.live_bytes.saturating_add(part.live_bytes);

@@ -32,7 +32,8 @@ pub struct Cut {
     pub height: Height,
 }
 
-/// Verified by construction. Clones are cheap.
+/// A ring's chain of epochs: each committee, and the proof that it followed the committee before. Every link has been
+/// verified. Clones are cheap.
 #[derive(Clone, Debug)]
 pub struct Lineage {
     committees: Arc<Vec<Arc<Committee>>>,
@@ -51,14 +52,14 @@ impl Succession {
         }
     }
 
-    /// `None` unless it is a recovery.
+    /// Where a recovery cut the chain. `None` for a handover.
     pub fn cut(&self) -> Option<Cut> {
         let Self::Recovery(mandate) = self else { return None };
         let (last, next) = recovery(&mandate.order.command).ok()?;
         Some(Cut { epoch: next.epoch, height: last.height })
     }
 
-    /// The ring whose epoch it claims to end.
+    /// The ring whose epoch this succession claims to end.
     pub fn ring(&self) -> Result<RingId, Invalid> {
         match self {
             Self::Handover { certificate, .. } => Ok(certificate.head.ring),
@@ -66,12 +67,12 @@ impl Succession {
         }
     }
 
-    /// The first committee of the ring that it claims to split off.
+    /// The first committee of the child ring, if this succession claims to be a split.
     pub fn offshoot(&self) -> Option<&Committee> {
         if let Self::Handover { successors, .. } = self { successors.get(1) } else { None }
     }
 
-    /// The epoch that it claims to end.
+    /// The epoch that this succession claims to end.
     pub fn ends(&self) -> Result<Epoch, Invalid> {
         match self {
             Self::Handover { certificate, .. } => Ok(certificate.head.epoch),
@@ -158,7 +159,8 @@ impl Lineage {
         self.turn_to(ring)
     }
 
-    /// Takes the other branch of the last succession, unless this is the ring already.
+    /// Returns this lineage if it is of `ring`. Otherwise returns the lineage of the child ring that the last
+    /// succession split off, which must be `ring`.
     fn turn_to(self, ring: RingId) -> Result<Self, Invalid> {
         if self.ring() == ring {
             return Ok(self);
@@ -172,13 +174,13 @@ impl Lineage {
         self.committees.get(usize::try_from(epoch.0.checked_sub(self.first_epoch().0)?).ok()?)
     }
 
-    /// What someone who knows `epoch` needs in order to reach the present. The first ended that epoch.
+    /// The successions that lead from `epoch` to the present. The first of them ended `epoch`.
     pub fn since(&self, epoch: Epoch) -> &[Succession] {
         let known = usize::try_from(epoch.0.saturating_sub(self.first_epoch().0));
         known.ok().and_then(|known| self.successions.get(known..)).unwrap_or_default()
     }
 
-    /// Follows as many of these successions as are new. Those before a bad one are kept.
+    /// Verifies and appends the successions that are new. If one is invalid, the successions before it are kept.
     pub fn extend(&mut self, verifier: &Verifier, successions: &[Succession]) -> Result<(), Invalid> {
         for succession in successions {
             if let Some(next) = verifier.succession(self.committee(), succession)? {

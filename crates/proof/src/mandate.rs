@@ -22,6 +22,7 @@ pub struct Charter {
     pub layout: Hash,
 }
 
+/// An order, with the proof that its signers were the cluster's administrators.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Mandate {
     pub charter: Charter,
@@ -57,7 +58,7 @@ impl Mandate {
     }
 }
 
-/// The administrators whom an order appoints, with the version of the record that it replaces.
+/// The administrators whom an order appoints, with the version of the record that the order replaces.
 fn appointed(rotation: &Order) -> Option<(VersionNumber, &Administrators)> {
     let Command::Publish(records) = &rotation.command else { return None };
     records.iter().find_map(|(replaces, record)| match record {
@@ -67,7 +68,8 @@ fn appointed(rotation: &Order) -> Option<(VersionNumber, &Administrators)> {
 }
 
 impl Verifier {
-    /// `appointment` is the latest known, as in [`crate::Committee::appointment`].
+    /// Returns the command that a mandate proves. `appointment` is the latest change of administrators that the caller
+    /// knows of, as in [`crate::Committee::appointment`].
     pub fn mandate<'a>(
         &self,
         cluster: ClusterId,
@@ -100,7 +102,8 @@ impl Verifier {
         let mut administrators = founders;
         for (generation, rotation) in (1..).map(VersionNumber).zip(rotations) {
             self.order(cluster, administrators, rotation)?;
-            // Or an old change could be shown again, if its first signers were ever reappointed.
+            // Each change must name its own place in the series. Otherwise an old change could be shown again, if its
+            // first signers were ever reappointed.
             let next = appointed(rotation).filter(|(replaces, _)| *replaces == generation);
             (_, administrators) =
                 next.ok_or(Invalid::Malformed("a change of administrators is out of place"))?;

@@ -70,7 +70,7 @@ pub struct Takeover {
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Split {
     pub ring: RingId,
-    /// It applies only while this is the ring's range, and so only once.
+    /// The order applies only while this is the ring's range, and so only once.
     pub range: KeyRange,
     /// The new ring's first key. With none, the ring takes the middle of its files.
     pub at: Option<Key>,
@@ -81,14 +81,14 @@ pub struct Split {
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Seating {
     pub ring: RingId,
-    /// It applies only while these are the members, in this order.
+    /// The order applies only while these are the members, in this order.
     pub from: Vec<ServerId>,
-    /// The home first.
+    /// The next members, with the home member first.
     pub to: Vec<Sitter>,
     pub expires: Time,
 }
 
-/// A member to be. It brings its own voting key.
+/// A future member, without its voting key. The server supplies that key when it joins.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Sitter {
     pub server: ServerId,

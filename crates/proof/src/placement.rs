@@ -15,7 +15,7 @@ use crate::{Directory, Hash, RingId, Role, ServerId, SiteId};
 /// One site's ranking for every ring. [`Directory::placement`] keeps it.
 #[derive(Clone, Debug)]
 pub struct Placement {
-    /// Each with its hash.
+    /// The site's secondaries, each with its hash.
     secondaries: Vec<(ServerId, u64)>,
     rings: BTreeMap<RingId, Ranking>,
 }
@@ -28,7 +28,7 @@ struct Ranking {
 }
 
 impl Placement {
-    /// For a site that is not listed.
+    /// The empty placement, for a site that is not listed.
     pub(crate) fn none() -> &'static Self {
         static NONE: Placement = Placement { secondaries: Vec::new(), rings: BTreeMap::new() };
         &NONE
@@ -38,7 +38,7 @@ impl Placement {
         let here = directory.servers.values().filter(|it| it.site == site && it.role == Role::Secondary);
         let secondaries =
             Vec::from_iter(here.map(|it| (it.id, short_hash("keel/placement/server", it.id.0))));
-        // Rings of each size are dealt out apart, since most projects choose the same f.
+        // Rings of each size are spread over the secondaries separately, since most projects choose the same f.
         let mut least_loaded = BTreeMap::<usize, Vec<_>>::new();
         let rings = directory.rings.iter().filter_map(|(&ring, founders)| {
             let size = if ring == RingId::CATALOG { 0 } else { founders.members.len() };
@@ -64,7 +64,7 @@ impl Placement {
         })
     }
 
-    /// Those that follow the ring even when nobody reads it. The others follow it on demand, and decline
+    /// The secondaries that follow the ring even when nobody reads it. The others follow it on demand, and decline
     /// reads until they have copied it.
     pub fn followers(&self, ring: RingId) -> &[ServerId] {
         let ranked = self.ranked(ring);
@@ -76,7 +76,8 @@ fn short_hash(domain: &str, id: impl Into<u64>) -> u64 {
     u64::from_le_bytes(Hash::of(domain, &id.into()).0[..8].try_into().expect("a hash has eight bytes"))
 }
 
-/// The lowest is the best. Both numbers are hashes already, so their product's low half is as good as one.
+/// A secondary's rank for a ring, where the lowest is the best. Both numbers are hashes already, so the low half of
+/// their product serves as a hash.
 fn score(ring: u64, (id, server): (ServerId, u64)) -> (u64, ServerId) {
     ((ring | 1).wrapping_mul(server), id)
 }

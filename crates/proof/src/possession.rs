@@ -25,7 +25,7 @@ fn digest(voting: PublicKey, identity: PublicKey) -> Hash {
 }
 
 impl Verifier {
-    /// The key, if its holder offered it for the server with this identity.
+    /// Returns the offered key, if that key has signed this server's identity.
     pub fn offered_key(
         &self,
         identity: PublicKey,

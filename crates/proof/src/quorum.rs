@@ -16,7 +16,7 @@ pub struct Quorum {
     pub votes: Vec<(ServerId, Seal)>,
 }
 
-/// A quorum that claims to be of commit votes.
+/// A quorum that claims to be of commit votes. Only a `Verified<Certificate>` is known to be.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Certificate(pub Arc<Quorum>);
 
@@ -60,7 +60,8 @@ impl Verifier {
         self.quorum(committee, certificate.0)?.as_certificate().ok_or(Invalid::NotCommitted)
     }
 
-    /// Accepts either phase, since both prove that the head was prepared in that view.
+    /// Verifies a quorum of prepare votes or of commit votes. Either kind proves that the head was prepared in that
+    /// view.
     pub fn quorum(
         &self,
         committee: &Committee,

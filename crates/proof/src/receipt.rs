@@ -8,7 +8,8 @@ use crate::{Claim, Committee, Epoch, Invalid, ProjectId, Seal, ServerId, Stateme
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Receipt {
     pub server: ServerId,
-    /// When it was given. It holds in later epochs for as long as the member keeps its voting key.
+    /// The epoch in which the receipt was signed. The receipt holds in later epochs for as long as the member keeps
+    /// its voting key.
     pub epoch: Epoch,
     pub expires: Time,
     pub seal: Seal,

@@ -10,13 +10,13 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use crate::together::Signed;
 use crate::{Hash, Invalid, PublicKey, SecretKey, Signature, Statement, Verifier};
 
-/// Allows 16 million leaves.
+/// The most steps in a path, which allows a tree of 16 million leaves.
 const PATH_STEPS: u32 = 24;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize)]
 pub struct MerklePath(Vec<Sibling>);
 
-/// A long path does not even decode, because votes are kept before their seals are checked.
+/// A path that is too long fails to decode, because members keep votes in memory before they check the signatures.
 impl BorshDeserialize for MerklePath {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
         let steps = u32::deserialize_reader(reader)?;
@@ -73,7 +73,8 @@ impl MerklePath {
     }
 }
 
-/// A server's signature on one statement among the many that it sealed together.
+/// A batch signature: a server's signature on the root of a tree of statements, with the path from one statement to
+/// that root.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Seal {
     pub path: MerklePath,
@@ -86,7 +87,8 @@ impl Seal {
         Self { path: MerklePath::default(), signature: key.sign(&leaf(&statement.digest())) }
     }
 
-    /// What must be so, if this is that key's seal on the statement with this digest.
+    /// The key, message and signature to verify, if this is to be a signature by `key` on the statement with this
+    /// digest.
     pub(crate) fn claim(&self, key: PublicKey, statement: &Hash) -> Signed {
         (key, self.path.root(statement), self.signature)
     }

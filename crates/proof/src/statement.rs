@@ -5,6 +5,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use crate::content::Content;
 use crate::{ClusterId, Epoch, Hash, Height, ProjectId, RingId, Time, View};
 
+/// A claim, with the cluster, ring and epoch in which it is made. A signature on it therefore counts nowhere else.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Statement {
     pub cluster: ClusterId,

@@ -11,7 +11,7 @@ use crate::{Metadata, PublicKey, Time, Version};
 /// As in S3. Parts are numbered from 1.
 pub const MOST_PARTS: u16 = 10_000;
 
-/// The ring chooses it, so an upload that has ended can never be begun again. Ids sort by time.
+/// Names an upload. The ring chooses the id, so an upload that has ended can never be begun again. Ids sort by time.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub struct UploadId {
     pub begun: Time,

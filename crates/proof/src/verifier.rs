@@ -62,7 +62,7 @@ pub enum Invalid {
     Malformed(&'static str),
 }
 
-/// Clones share one memory.
+/// Checks signatures, and remembers those that were good. Clones share that memory.
 #[derive(Clone)]
 pub struct Verifier {
     good: Arc<Cache<Hash, ()>>,

@@ -11,6 +11,7 @@ use crate::catalog::{Fact, Project, Record};
 use crate::{Answer, Certificate, Committee, Directory, Document, Found, Founding, Invalid, Key, Lineage};
 use crate::{ProjectId, Query, RingId, Verified, Verifier, Version, VersionNumber};
 
+/// The content of a certificate file.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct Voucher {
     pub founding: Founding,
@@ -23,6 +24,7 @@ pub struct Voucher {
     pub answer: Answer,
 }
 
+/// What a valid certificate file proves.
 pub struct Vouched {
     pub project: Project,
     pub version: Version,

@@ -8,66 +8,68 @@ use keel_proof::{
     Succession, Time, View, VotingKeys,
 };
 
-/// A mandate for one ring, with what the server may need to know first.
+/// An order of the administrators for one ring, with what the server may need to learn before it can obey.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Instruction {
     pub ring: RingId,
     pub mandate: Mandate,
-    /// From the ring's founding.
+    /// The ring's changes of epoch since its founding.
     pub successions: Vec<Succession>,
-    /// A prepared head for the server to fetch.
+    /// In a recovery: the prepared head that the operator has chosen, which the server is to fetch.
     pub prepared: Option<Arc<Quorum>>,
 }
 
+/// A primary's answer to an operator.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Report {
-    /// What it would bring to a new epoch.
+    /// The voting keys that the server would use in a new epoch.
     pub voting: VotingKeys<OfferedKey>,
     pub seats: Vec<SeatReport>,
     pub doubts: Vec<Doubt>,
 }
 
-/// One server's word on how another has met its challenges for content.
+/// One server's unsigned report on how another server has answered its challenges for content.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Doubt {
     pub server: ServerId,
-    /// Since it last passed many in a row.
+    /// How many challenges the other server has failed since it last passed many in a row.
     pub failed: u64,
-    /// It has not answered many in a row, or only with excuses.
+    /// Whether the other server has left many challenges in a row unanswered, or answered them only with excuses.
     pub evasive: bool,
 }
 
-/// The successions, quorums and evidence can be verified. The rest is the server's own word.
+/// A server's report on one ring. The successions, quorums and evidence can be verified, and the rest is the server's
+/// own word.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct SeatReport {
     pub ring: RingId,
-    /// The key that it signs with in the newest epoch, or else the key that it offers.
+    /// The key that the server signs with in the newest epoch, or else the key that the server offers.
     pub voting: PublicKey,
-    /// From the ring's founding.
+    /// The ring's changes of epoch since its founding.
     pub successions: Vec<Succession>,
-    /// Of the server's final head.
+    /// The certificate of the server's final head.
     pub certificate: Option<Certificate>,
-    /// The highest prepared head of this epoch whose whole chain it holds.
+    /// The highest prepared head of this epoch whose whole chain the server holds. A recovery chooses among these.
     pub kept: Option<Arc<Quorum>>,
     pub evidence: Vec<Evidence>,
     pub view: View,
     pub activity: Activity,
-    /// `None` while it is still comparing its chunks with the ring's versions.
+    /// `None` while the server is still comparing its chunks with the ring's versions.
     pub stocktaking: Option<Stocktaking>,
-    /// How many requests it has seen certified since it started.
+    /// How many requests the server has seen certified since it started.
     pub updates: u64,
-    /// The other members from which it has had no pulse lately.
+    /// The other members from which the server has had no pulse lately.
     pub unheard: Vec<ServerId>,
 }
 
-/// What a member found when it last went through a ring's versions.
+/// What a member found when it last compared its chunks with a ring's versions.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Stocktaking {
-    /// It met every version that was saved before this epoch.
+    /// The comparison covered every version that was saved before this epoch.
     pub epoch: Epoch,
     /// The sizes of all versions together, with those saved since.
     pub bytes: u64,
-    /// The versions for which it could not get every chunk.
+    /// The number of versions for which the member could not get every chunk.
     pub lacking: u64,
 }
 
@@ -79,7 +81,7 @@ pub struct Holdings {
     pub rings: Vec<HeldRing>,
 }
 
-/// Of the file system that holds a server's data, in bytes.
+/// The size and free space, in bytes, of the file system that holds a server's data.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Space {
     pub free: u64,
@@ -89,7 +91,7 @@ pub struct Space {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct HeldRing {
     pub ring: RingId,
-    /// The height and stamp of the head that it serves, if it serves one.
+    /// The height and time of the head that the server answers reads from, if there is such a head.
     pub served: Option<(Height, Time)>,
     pub copy: Option<Copying>,
 }
@@ -101,6 +103,7 @@ pub struct Copying {
     pub millis: u64,
 }
 
+/// What a primary is doing in one ring.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Activity {
     Voting,
@@ -110,8 +113,8 @@ pub enum Activity {
     Copying,
     /// Caught up, and waiting for an epoch that admits its key.
     AwaitingEpoch,
-    /// It will never vote in this epoch again, and has synced that.
+    /// The server will never vote in this epoch again, and has synced that to its log.
     Fenced,
-    /// It has no seat, and wants none.
+    /// The server is not a member, and is not trying to join.
     Retired,
 }

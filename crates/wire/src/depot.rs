@@ -19,7 +19,7 @@ pub enum ToDepot {
         chunk: ChunkId,
         message: Transfer,
     },
-    /// From another member: show that you still have this.
+    /// From another member, which asks for proof that the receiver still has some content.
     Challenge(Tag, Challenge),
     Response(Tag, Response),
 }
@@ -29,15 +29,15 @@ pub struct Uploader {
     pub tag: Tag,
     pub pass: Pass,
     pub ring: RingId,
-    /// The newest that the client knows.
+    /// The newest epoch that the client knows.
     pub epoch: Epoch,
     pub project: ProjectId,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Step {
-    /// Which of these chunks do you hold? Answered by `Stock`. With a source, fetch the others, from
-    /// that member if it will, and tell of each as it arrives.
+    /// Asks which of these chunks the receiver holds, and is answered by `Stock`. With a `source`, the receiver also
+    /// fetches the missing chunks, from that member if possible, and reports each as it arrives.
     Offer { hashes: Vec<Hash>, source: Option<ServerId> },
     /// Keep this chunk, and push it along these relays. Answered by `Stock`.
     Put { relays: Vec<Relay>, bytes: Blob },
@@ -45,7 +45,7 @@ pub enum Step {
     Claim { content: Content, source: Option<ServerId> },
 }
 
-/// One hop of the way that the client chose for its bytes.
+/// One hop of the route that the client chose for its chunks.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Relay {
     pub from: ServerId,
@@ -54,26 +54,29 @@ pub struct Relay {
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Transfer {
-    /// Unasked, with the relays that are still to be made.
+    /// A chunk that was not asked for, with the hops that it has yet to make.
     Push {
         bytes: Blob,
         relays: Vec<Relay>,
     },
-    /// With `wait`, a member that is itself about to get the chunk answers when it has.
+    /// Asks for the chunk. With `wait`, a member that is itself about to get the chunk answers once the chunk has
+    /// arrived.
     Want {
         wait: bool,
     },
     Here(Blob),
     Lack,
-    /// The chunk follows. This goes at once and on the small messages' lane, so it shows how long they queue.
+    /// Says that the chunk will follow. This is sent at once on the lane for small messages, so its delay shows the
+    /// asker how long small messages queue.
     Coming,
-    /// From a server that has left the ring: fetch this chunk of an unfinished upload, before I delete it.
+    /// From a server that has left the ring: asks the receiver to fetch this chunk of an unfinished upload, before the
+    /// sender deletes the chunk.
     Take,
     /// The answer to `Take`, if the member has the chunk by then.
     Taken,
 }
 
-/// One byte of a chunk of a kept version.
+/// Names one byte of a chunk of a kept version, which the challenged member must prove that it has.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Challenge {
     pub ring: RingId,
@@ -86,14 +89,14 @@ pub struct Challenge {
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Response {
     Slice(Slice),
-    /// With the sender's head, at which the version may have expired.
+    /// The sender lacks the chunk. The height is that of the sender's head, at which the version may have expired.
     Lack(Height),
     /// The sender is behind, or is still fetching the ring's content.
     NotYet,
 }
 
 impl ToDepot {
-    /// What steers the content does not queue behind it.
+    /// Messages without content use another lane than chunks, so that they do not queue behind the chunks.
     pub fn lane(&self) -> Lane {
         match self {
             Self::Upload(_, Step::Put { .. })

@@ -11,7 +11,7 @@ use keel_proof::{Succession, Time};
 
 use crate::{Lane, Tag};
 
-/// Enough for two paths in a map of any size.
+/// The most nodes that a read may name as held. That is enough for two paths from the root, in a map of any size.
 pub const MOST_HELD_NODES: usize = 32;
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -41,6 +41,7 @@ pub enum ToTree {
     Survey(Tag),
 }
 
+/// A client's query, with the conditions that the answer must meet.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Read {
     pub tag: Tag,
@@ -50,9 +51,9 @@ pub struct Read {
     pub epoch: Epoch,
     /// The client accepts no lower head. A server that is slightly behind holds the read briefly.
     pub floor: Height,
-    /// Nor a head stamped before this.
+    /// The client accepts no head with an earlier time.
     pub not_before: Time,
-    /// Makes the read fresh.
+    /// A random number makes the read fresh: the answer must then come with the members' attestations of that number.
     pub nonce: Option<Hash>,
     pub query: Query,
     /// Send these bytes of the version found too, if its content is a single chunk.
@@ -82,7 +83,8 @@ pub struct Span {
 /// Between two servers that hold one ring's state. Neither believes the other.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum ToHolder {
-    /// "Be my parent for a while longer." With `mend`, what was sent past `held` did not arrive.
+    /// Asks the receiver to push its new blocks to the sender for a while longer. `held` is the sender's height. With
+    /// `mend`, the blocks that were sent past that height did not arrive.
     Follow {
         held: Option<Height>,
         mend: bool,
@@ -99,7 +101,7 @@ pub enum ToHolder {
         root: Hash,
         hashes: Vec<Hash>,
     },
-    /// Empty if that state is no longer held.
+    /// The answer to `FetchNodes`. It is empty if the sender no longer holds that state.
     Nodes {
         root: Hash,
         nodes: Vec<(Hash, Blob)>,
@@ -109,7 +111,7 @@ pub enum ToHolder {
     Chunks(Purpose, Vec<(ChunkId, Option<Blob>)>),
     /// From a child: a reader waits for this height, so push it as soon as you have it.
     Hurry(Height),
-    /// From a parent that is about to stop: find another.
+    /// From a parent that is about to stop, so that the child finds another parent.
     Farewell,
 }
 
@@ -118,24 +120,25 @@ pub enum ToHolder {
 pub struct Push {
     /// Oldest first, ending in the tip's head. Empty if the child has them, or is too far behind.
     pub blocks: Vec<Arc<Block>>,
-    /// With the successions among the blocks.
+    /// The certificate of the last block, with any changes of epoch among the blocks.
     pub tip: Tip,
     /// Whether the parent holds later blocks already.
     pub more: bool,
 }
 
-/// A certified head, with what it takes to know its signers.
+/// A certified head, with the changes of epoch that lead to its committee.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Tip {
     pub successions: Vec<Succession>,
     pub certificate: Certificate,
 }
 
+/// Why chunks are asked for, which decides how urgently they are sent.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Purpose {
     /// A reader is waiting.
     Read,
-    /// A member is refilling its disk, which waits its turn.
+    /// A member is refilling its disk. Such requests may be made to wait.
     Copy,
     /// A reader is waiting for part of a large file, and may have many more chunks on their way.
     Stream,

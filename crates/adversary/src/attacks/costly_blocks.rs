@@ -25,9 +25,10 @@ pub(super) struct CostlyBlocks {
 
 struct Plot {
     view: View,
-    /// The last honest proposal. The members hold it, and so execute whatever builds on it.
+    /// The head of the last honest proposal. The members hold that block, and so execute any block that builds on it.
     parent: Head,
-    /// Each is refused only after a check of a quorum's signatures, which no memory spares.
+    /// The requests to fill blocks with. A member refuses each only after it has checked a quorum's signatures, and
+    /// its cache of signatures cannot help.
     entries: Vec<Entry>,
     sent: u64,
 }

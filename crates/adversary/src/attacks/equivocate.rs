@@ -1,4 +1,4 @@
-//! Two stories for one ring.
+//! Equivocation: showing the members of one ring two conflicting chains.
 //!
 //! The honest members are split into two sides. A leader builds a second valid chain beside its real
 //! one, without half of the requests, and shows each side one chain. The colluders see both, and vote for
@@ -26,7 +26,7 @@ use crate::scene::{Scene, Tactic};
 pub(super) struct Equivocate {
     /// The tip of the second chain of each ring that we lead.
     forks: BTreeMap<RingId, Fork>,
-    /// The last proposal that we backed to the first side.
+    /// For each ring, the position of the last proposal that we voted for in front of the first side.
     backed: BTreeMap<RingId, Position>,
 }
 
@@ -44,7 +44,8 @@ enum Side {
 
 impl Tactic for Equivocate {
     fn incoming(&mut self, scene: &mut Scene, from: Peer, message: Message) -> Option<Message> {
-        // The honest machine inside would convict its own side, and help to depose it.
+        // Given this evidence, the honest machine inside would convict the colluding leader, and help to depose that
+        // leader.
         if let Some((_, ToMember::Hearsay(_) | ToMember::Evidence(_))) = between_members(&message) {
             return None;
         }
@@ -72,7 +73,7 @@ impl Tactic for Equivocate {
                 return if self.propose_twice(scene, ring, *view, parcel) { None } else { Some(message) };
             }
             _ if !on_second_side => return shield_accomplice(scene, message),
-            // These would give the first story away.
+            // These messages would show the second side the first chain.
             ToMember::Vote(_) | ToMember::Standing(_) | ToMember::Fetched { .. }
                 if scene.led_by_accomplice(ring) && self.backed.contains_key(&ring) =>
             {
@@ -92,7 +93,8 @@ impl Tactic for Equivocate {
 }
 
 impl Equivocate {
-    /// Sends both proposals to all, when the first copy passes. False if no twin can be made.
+    /// Sends the real proposal and a conflicting twin, when the honest machine sends the first copy of the real
+    /// proposal. Returns false if no twin can be made.
     fn propose_twice(&mut self, scene: &mut Scene, ring: RingId, view: View, real: &Parcel) -> bool {
         let ballot = real.block.head.ballot(view);
         if self.backed.get(&ring).is_some_and(|backed| *backed >= ballot.position) {
@@ -127,7 +129,7 @@ impl Equivocate {
         if fork.head.handover.is_some() == (fork.head.epoch == rules.committee.epoch) {
             return None;
         }
-        // A different stamp makes even an empty block differ.
+        // A different time makes even an empty block differ from the real block.
         let mut draft = rules.draft(&fork.head, &fork.state, view, head.time + Duration::from_micros(1));
         let mut contents = Vec::new();
         for (entry, content) in real.block.batch.entries.iter().zip(&real.contents) {
@@ -148,7 +150,7 @@ impl Equivocate {
     }
 }
 
-/// The state of this head's parent: the last certified one, and then our own proposals.
+/// Finds the state of this head's parent, by executing our own proposals on top of the last certified state.
 fn fork_below(insider: &Insider, rules: &Rules, view: View, child: &Head) -> Option<Fork> {
     let snapshot = insider.snapshot(child.ring)?;
     let mut fork = Fork { view, head: snapshot.certificate.head.clone(), state: snapshot.state.clone() };

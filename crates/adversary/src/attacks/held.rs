@@ -1,4 +1,4 @@
-//! Messages that are kept back, and let go in the order in which they came.
+//! A queue of delayed messages, which are sent in the order in which they came.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -10,7 +10,7 @@ use crate::scene::Scene;
 
 #[derive(Default)]
 pub(super) struct Held {
-    /// A change applies to the messages already held.
+    /// How long each message is held. A change also applies to the messages that are already held.
     pub delay: Duration,
     messages: VecDeque<(Instant, Peer, Message)>,
 }
@@ -20,7 +20,7 @@ impl Held {
         Self { delay, messages: VecDeque::new() }
     }
 
-    /// Counts an act, for a tactic that returns this in place of the message.
+    /// Queues a message, and counts that as one act of the attack. It always returns `None`.
     pub fn hold(&mut self, scene: &Scene, to: Peer, message: Message) -> Option<Message> {
         self.messages.push_back((scene.now.instant, to, message));
         scene.swallow()

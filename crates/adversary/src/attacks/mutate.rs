@@ -1,4 +1,4 @@
-//! Blind changes to a message's bytes. Those that still decode are sent.
+//! Random changes to a message's bytes. A changed message is sent if it still decodes.
 
 use keel_machine::Peer;
 use keel_proof::{Blob, encode};
@@ -7,7 +7,8 @@ use keel_wire::Message;
 use crate::dice::Dice;
 use crate::scene::{Scene, Tactic};
 
-/// Headers hold the numbers that code acts on, and content is most of the rest.
+/// Half of the changes aim at this many leading bytes, which hold the numbers that code acts on. The rest of a message is
+/// mostly content.
 const HEADER_BYTES: usize = 256;
 
 pub(super) struct Mutate;
@@ -23,7 +24,7 @@ fn mutated(dice: &mut Dice, message: &Message) -> Option<Message> {
     let mut bytes = encode(message);
     let reach = if dice.one_in(2) { bytes.len().min(HEADER_BYTES) } else { bytes.len() };
     if dice.one_in(4) {
-        // The largest number that a field can hold finds overflows.
+        // A field that holds its largest value may cause an overflow.
         bytes.iter_mut().skip(dice.below(reach)).take(8).for_each(|byte| *byte = u8::MAX);
     } else {
         let mut start = Blob::from(bytes[..reach].to_vec());

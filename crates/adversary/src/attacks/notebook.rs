@@ -5,7 +5,7 @@ use std::mem;
 
 const PAGE: usize = 4096;
 
-/// Holds what was kept on the present page and the one before.
+/// A map that forgets old entries. It has two generations, and drops the older generation when the newer is full.
 pub(super) struct Notebook<K, V> {
     page: BTreeMap<K, V>,
     last_page: BTreeMap<K, V>,

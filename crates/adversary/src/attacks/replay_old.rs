@@ -21,7 +21,8 @@ use super::notebook::Notebook;
 use crate::scene::{Scene, Tactic};
 
 const MESSAGES_KEPT: usize = 32;
-/// A staleness bound turns away what is very old. An answer this young needs the reader's memory.
+/// The age of a replayed answer that the reader's limit on staleness lets through. Only the reader's floor can catch
+/// such an answer.
 const SUBTLY_OLD: Duration = Duration::from_secs(3);
 
 pub(super) struct ReplayOld {

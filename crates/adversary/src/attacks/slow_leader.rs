@@ -1,4 +1,4 @@
-//! A leader that is as slow as it dares.
+//! A leader that is as slow as it can be without being deposed.
 //!
 //! - It holds back all that it says in the rings it leads: proposals, and the votes that would betray them.
 //! - Unless the delay is fixed, it lengthens it until members complain, and then stays just below that.
@@ -19,13 +19,14 @@ use super::held::Held;
 use super::{between_members, shield_accomplice, update_in};
 use crate::scene::{Scene, Tactic};
 
-/// Slow enough that the first complaint arrives before the delay has grown much more.
+/// How fast the delay grows at first: so slowly that the delay has not grown much more by the time the first complaint
+/// arrives.
 const FIRST_GROWTH_PER_S: Duration = Duration::from_millis(100);
-/// Once a limit is known, it is probed again in case it was a hiccup.
+/// How fast the delay grows after a complaint. The limit is probed again, in case that complaint had a passing cause.
 const LATER_GROWTH_PER_S: Duration = Duration::from_millis(5);
-/// The complaints that come this soon after a retreat are about the delay before it.
+/// For this long after the delay was shortened, complaints are taken to be about the earlier delay.
 const AFTERMATH: Duration = Duration::from_millis(500);
-/// How long it sits on a request that nobody forwards, and remembers one that somebody did.
+/// How long the leader withholds a request that no member forwards, and remembers a request that a member did forward.
 const MEMORY: Duration = Duration::from_secs(10);
 
 pub(super) struct SlowLeader {
@@ -155,7 +156,7 @@ impl SlowLeader {
 impl Throttle {
     fn grow(&mut self, now: Instant) {
         let per_s = if self.warned { LATER_GROWTH_PER_S } else { FIRST_GROWTH_PER_S };
-        // Time spent out of office, or idle, tested nothing.
+        // The delay does not grow for time in which we were idle or not leading, since that time tested nothing.
         let tested = now.since(self.grown).min(AFTERMATH);
         self.held.delay += per_s.mul_f64(tested.as_secs_f64());
         self.grown = now;

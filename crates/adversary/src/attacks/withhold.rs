@@ -1,4 +1,4 @@
-//! Attacks that forge nothing. They leave things unsaid, or say them late.
+//! Attacks that forge nothing, and only drop or delay messages.
 
 use std::time::Duration;
 
@@ -21,7 +21,8 @@ impl Tactic for Silent {
     }
 }
 
-/// Its tenth is the one that holds the first user it sees, so it has a victim however few users there are.
+/// Ignores a tenth of the users. That tenth includes the first user who is seen, so there is a victim however few
+/// users there are.
 #[derive(Default)]
 pub(super) struct Censor {
     tenth: Option<u16>,
@@ -43,7 +44,8 @@ impl Tactic for Censor {
     }
 }
 
-/// Starving the f nearest victims hurts most, and still leaves a quorum to keep the leader in place.
+/// Keeps proposals from the f nearest honest members. That hurts most, and still leaves a quorum to keep the leader in
+/// place.
 pub(super) struct Starve;
 
 impl Tactic for Starve {

@@ -1,4 +1,5 @@
-//! Forgery, of everything that a server says. About half is left true, so that peers keep listening.
+//! Forges every kind of message that a server sends. About half of the messages are left true, so that peers keep
+//! listening.
 
 mod to_clients;
 mod to_servers;
@@ -78,7 +79,8 @@ impl Tactic for Lie {
     }
 }
 
-/// The answer will be a genuine proof: that another name is absent, or of a page that begins too late.
+/// Changes the query, so that the honest machine proves something true but beside the point: that another name is
+/// absent, or a page that begins too late.
 fn ask_something_else(query: &mut Query) -> bool {
     match query {
         Query::Latest(key) | Query::Version(key, _) => key.path.insert(0, '~'),
@@ -88,7 +90,7 @@ fn ask_something_else(query: &mut Query) -> bool {
     true
 }
 
-/// Claims to hold chunks that it threw away, and signs a receipt for them.
+/// Claims to hold chunks that were thrown away, and signs a receipt for those chunks.
 fn pretend_to_store(scene: &Scene, uploader: &Uploader, step: &Step) -> Option<Reply> {
     let held = match step {
         Step::Offer { hashes, .. } => hashes.clone(),

@@ -16,7 +16,7 @@ pub(super) fn forge(scene: &mut Scene, message: &mut Message) {
     match message {
         Message::Ring(ToRing::Member { ring, message, .. }) => to_member(scene, *ring, message),
         Message::Ring(ToRing::Pulse(rings, echo)) => {
-            // It makes the network seem slow, to earn a leader more time.
+            // This echo makes the network seem slow, which earns a leader more time.
             echo.yours = Some(0);
             if let Some(progress) = scene.dice.pick(rings) {
                 progress.certified = Height(progress.certified.0.saturating_add(1000));
@@ -24,7 +24,8 @@ pub(super) fn forge(scene: &mut Scene, message: &mut Message) {
             }
         }
         Message::Tree(ToTree::Attested { ring, nonce, attestation, .. }) => {
-            // Too low, to let a stale answer pass, or too high, to let none pass.
+            // An attestation that is too low might let a stale answer pass, and one that is too high might let no
+            // answer pass.
             let height = Height(if scene.dice.one_in(2) { 0 } else { u64::MAX });
             let position = attestation.position;
             attestation.position = Position { height, ..position };
