@@ -122,9 +122,7 @@ impl Cluster {
         let next = Committee { recovered_from: Some(last.hash()), ..committee.successor(View(0)) };
         let command = Command::Recover { last: last.clone().into(), next: next.into() };
         let order = Order::new(committee.cluster, command).signed_by(&key(USER));
-        Succession::Recovery(
-            Mandate { charter: self.founding.charter(), rotations: Vec::new(), order }.into(),
-        )
+        Succession::Recovery(Mandate::new(self.founding.charter(), Vec::new(), order).into())
     }
 }
 
