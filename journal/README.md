@@ -15,6 +15,7 @@ Then come the problem, the options, the figures, and our wrong guesses. Those ar
 - [Seats and recovery](seats-and-recovery.md): new members, with a quorum or without
 - [Restarting and moving under load](restarting-and-moving-under-load.md): what users feel of it
 - [Splitting a ring](splitting-a-ring.md): a handover with two successors
+- [Balancing without an operator](balancing-without-an-operator.md): who decides a move, when any server may lie about its load
 - [Importing from the catalog](importing-from-the-catalog.md): how a ring learns of a project
 - [Giving up a key, and what a stolen ring can reach](giving-up-a-key.md): a lost vote reaches every ring, and a ring's word only that ring
 - [Judging a ring by its certificates](judging-a-ring.md): `status`, `recover`, and jobs that end

@@ -1,0 +1,63 @@
+# Balancing without an operator
+
+**Decided:** the catalog's rules decide every split and move, from the median of its members' reports, under a policy that the administrators sign once.
+**Status:** holds. [docs/balancing.md](../docs/balancing.md) has the design and the argument against liars. **Code:** `rules/src/balance/`, `admin/src/balance/`, `proof/src/balance.rs`.
+
+**The problem.** From 16 to 32 primaries, throughput grew 1.4 times, because the busiest group stayed as busy
+([growing the cluster](growing-the-cluster.md)). Splits and moves existed, but each needed a threshold of the administrators' keys. A timer
+that held those keys could have done anything to the cluster.
+
+## Who decides
+
+These were weighed, and only the last was built.
+
+| option | verdict |
+|---|---|
+| A daemon with a key of its own, which the policy names | One process to kill, and one key to steal. |
+| Each ring decides for itself, within the policy | It needs no catalog. But no ring sees the others' load, so all would pick the same idle server, and nothing could pace or pause the whole. |
+| Anyone proposes, and the catalog's rules check the limits | A liar picks the worst of the moves that are allowed, and uses up the places for moves. |
+| **Members of the catalog report, and its rules decide** | Nobody has a choice. The price is that the planner is part of the replicated state machine, so a change to it is a change of format. |
+
+A ring has to check a decision knowing only the cluster's id, and so does a client that follows a split. So the policy names the catalog's
+committee, and a mandate carries the policy, the catalog's epochs since, and a certified proof of the decision. All the code that takes an
+administrators' order then takes a decision unchanged.
+
+## What counts as load
+
+The members' own counts of requests were there already. They include refused requests, which any stranger can send. So each head now
+counts the updates that were applied. That adds 8 bytes to a head and hashes nothing more, where a counter in the map would have changed one more path in every block.
+
+We did not send the certificates to the catalog. Some hundreds of them do not fit in a request, and the median of the members' reports gives the same
+guarantee. A ring's size is still its members' word, by the median.
+
+## Moving seats, not rings
+
+At most f members may leave in one handover, so moving a ring of seven to another group takes four handovers in a row. Instead each site evens out
+its own primaries, one seat at a time. Two sites can then relieve the same group by moving different rings at once, and sites may have different
+numbers of primaries. The groups of the founding dissolve as a result, so a primary comes to have more peers. We have not measured what that costs.
+
+## Wrong guesses
+
+- *A margin of an eighth is enough against noise.* In a run with 16 primaries and 300 updates a second, seats were still moving after a minute: 37 decisions
+  in 70 s. In the model, with each ring's rate off by up to half in each period, the planner made 1,836 decisions in two hours. With rates averaged
+  over six periods it makes 10 or fewer.
+- *A seat that weighs under an eighth of the gap is not worth moving.* Then a server with a dozen equal rings never gives one to an empty neighbour.
+  The least weight is now the lesser of that and the server's average seat.
+- *A decision's proof can hold the catalog's successions as they are.* A succession can hold a mandate, so the message type became recursive, and one
+  frame could have overflowed any server's stack as it was decoded. A review found it by reading, a quarter of an hour after it went in. The successions now stay encoded.
+
+## Hot files
+
+A site's readers of a ring all met at one secondary, and left it only once it was slow. Spreading every ring over two secondaries from the start would
+halve each cache's hits for the many rings that are not hot. A client cannot tell that a ring is hot, since it sees only its own reads. So the secondary
+says so, in a small reply of its own, and clients widen (`client/src/core/spread.rs`). They deal out users and not single reads, because
+a user's floor would often be ahead of the next secondary.
+
+With `hot-file.toml` at 14,000 reads a second for 20 s, the site's six secondaries sent 106 to 325 MiB each. The threshold of 4,000 reads a second is a
+guess at a safe share of one core, and was not tuned.
+
+## Left undone
+
+- A split goes by the number of files. A ring whose updates all go to new names at one end is not relieved.
+- Rings never merge, and never return to a site that has come back.
+- The leader's seat counts twice. That factor is a guess.
