@@ -11,7 +11,6 @@
 mod descent;
 mod refill;
 mod supply;
-mod window;
 
 use std::time::Duration;
 

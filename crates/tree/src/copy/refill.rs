@@ -6,16 +6,24 @@
 //! leaving deletes anything while the depot lacks a chunk.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
+use keel_machine::flow::{Feedback, Window};
 use keel_machine::{Action, Event, Instant, Part, RareEvent, Write};
 use keel_proof::content::{ChunkId, Content, DistinctWalk, Visited};
 use keel_proof::{Blob, Committee, KeyRange, ProjectId, ServerId};
 use keel_wire::tree::Purpose;
 
-use super::window::Window;
 use crate::pulls::{Failure, Pulls};
 use crate::turn::Turn;
+
+/// How much content may be asked for at once, and what even the smallest chunk counts as.
+const WINDOW_BYTES: RangeInclusive<u64> = 2 << 20..=64 << 20;
+const LEAST_CHARGE: u64 = 4096;
+pub const MOST_CHUNKS: usize = (*WINDOW_BYTES.end() / LEAST_CHARGE) as usize;
+/// An answer that takes this much longer than the round trip has queued: at the source, on the link, or for our own disk.
+const QUEUED: Duration = Duration::from_millis(120);
 
 /// Beyond this the descent waits for us.
 const QUEUE: usize = 8192;
@@ -51,7 +59,7 @@ impl Refill {
             queue: VecDeque::new(),
             visited: Visited::default(),
             pulls: Pulls::new(Purpose::Copy),
-            window: Window::new(),
+            window: Window::new(*WINDOW_BYTES.start(), LEAST_CHARGE),
             delivered: BTreeMap::new(),
             bytes_kept: 0,
         }
@@ -87,7 +95,12 @@ impl Refill {
         self.delivered.insert(from, turn.now.instant);
         for wanted in &waiters {
             let took = turn.now.instant.since(wanted.asked);
-            self.window.settle(wanted.bytes, took.saturating_sub(turn.place.round_trip(from)));
+            let has_queued = took > turn.place.round_trip(from) + QUEUED;
+            self.window.end(
+                wanted.bytes,
+                if has_queued { Feedback::Queued } else { Feedback::Prompt },
+                WINDOW_BYTES,
+            );
         }
         for walk in waiters.into_iter().filter_map(|wanted| wanted.parked) {
             self.open(*walk, &bytes);
@@ -168,7 +181,7 @@ impl Refill {
     }
 
     fn want(&mut self, turn: &Turn, chunk: ChunkId, bytes: u64, parked: Option<Box<DistinctWalk>>) {
-        self.window.ask(bytes);
+        self.window.begin(bytes);
         self.pulls.want(turn.now.instant, chunk, Wanted { bytes, asked: turn.now.instant, parked });
     }
 
@@ -184,7 +197,7 @@ impl Refill {
         turn.out.push(Action::Tell(Part::Depot, Event::Lacking(turn.ring, chunk)));
         for Wanted { bytes, parked, .. } in waiters {
             // Denials fill no link. A narrow window would wait out the silent members for each two chunks in turn.
-            self.window.settle(bytes, Duration::ZERO);
+            self.window.end(bytes, Feedback::Prompt, WINDOW_BYTES);
             if let Some(mut walk) = parked {
                 walk.skip();
                 self.queue.push_front(*walk);

@@ -13,7 +13,7 @@ use keel_proof::{Epoch, Hash, ServerId};
 use keel_wire::tree::{Purpose, ToHolder};
 
 use super::descent::{self, NODES_A_FETCH};
-use super::window::MOST_CHUNKS;
+use super::refill::MOST_CHUNKS;
 use crate::budget::{TO_PRIMARIES, TO_SECONDARIES};
 use crate::chain::Chain;
 use crate::pulls::chunks_a_fetch;

@@ -4,6 +4,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use keel_machine::flow::{self, Feedback};
+
 const MIB: u64 = 1024 * 1024;
 const NARROWEST: u64 = 2 * MIB;
 const FIRST: u64 = 8 * MIB;
@@ -28,13 +30,12 @@ pub struct Window<'a> {
     among: &'a Windows,
     /// Counts it among those that have grown.
     share: Option<Arc<()>>,
-    width: u64,
-    under_way: u64,
+    flow: flow::Window,
 }
 
 impl Windows {
     pub fn open(&self) -> Window<'_> {
-        Window { among: self, share: None, width: FIRST, under_way: 0 }
+        Window { among: self, share: None, flow: flow::Window::new(FIRST, LIGHTEST) }
     }
 
     fn widest(&self) -> u64 {
@@ -45,27 +46,26 @@ impl Windows {
 
 impl Window<'_> {
     pub fn has_room(&self) -> bool {
-        self.under_way < self.width
+        self.flow.has_room()
     }
 
     /// Returns all that is now under way.
     pub fn begin(&mut self, bytes: u64) -> u64 {
-        self.under_way += bytes.max(LIGHTEST);
-        self.under_way
+        self.flow.begin(bytes);
+        self.flow.under_way()
     }
 
     pub fn end(&mut self, bytes: u64, took: Duration) {
-        let bytes = bytes.max(LIGHTEST);
-        self.under_way -= bytes;
-        let width = if took >= PROMPT {
-            self.width - bytes / 2
-        } else if took < NEAR && self.width >= FIRST {
-            FIRST.max(self.width - bytes / 8)
+        let (feedback, narrowest) = if took >= PROMPT {
+            (Feedback::Queued, NARROWEST)
+        } else if took < NEAR && self.flow.width() >= FIRST {
+            (Feedback::Ample, FIRST)
         } else {
-            self.width + bytes
+            (Feedback::Prompt, NARROWEST)
         };
-        self.share = (width > FIRST && self.under_way >= FIRST / 2).then(|| Arc::clone(&self.among.0));
-        self.width = width.clamp(NARROWEST, self.among.widest());
+        self.flow.end(bytes, feedback, narrowest..=self.among.widest());
+        let has_grown = self.flow.width() > FIRST && self.flow.under_way() >= FIRST / 2;
+        self.share = has_grown.then(|| Arc::clone(&self.among.0));
     }
 }
 
@@ -81,7 +81,7 @@ mod tests {
             }
             window.end(MIB, Duration::from_millis(*wait));
         }
-        window.width
+        window.flow.width()
     }
 
     #[test]
