@@ -282,9 +282,9 @@ impl Holding {
 impl Holding {
     pub fn on_message(&mut self, turn: &mut Turn, from: ServerId, message: ToHolder) {
         match message {
-            ToHolder::Follow { held, mend } => {
+            ToHolder::Follow { held, mend, idle } => {
                 self.demand.insist(turn.now.instant);
-                self.feed.on_follow(turn, from, held, mend);
+                self.feed.on_follow(turn, from, held, mend, idle);
             }
             ToHolder::Hurry(height) => self.feed.on_hurry(from, height),
             ToHolder::Push(push) => self.on_push(turn, from, push),
@@ -356,6 +356,7 @@ impl Holding {
                 self.newborn.extend(offshoots);
                 let entries = blocks.iter().flat_map(|block| &block.batch.entries);
                 following.updates += entries.map(|entry| weight(entry) / ENTRY_WEIGHT).sum::<usize>();
+                following.parent.on_blocks(turn, &blocks);
                 following.cut_off_at = turn.after(CUT_OFF);
                 self.current |= !more;
                 self.advance(turn, snapshot, blocks);

@@ -84,10 +84,12 @@ pub struct Span {
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum ToHolder {
     /// Asks the receiver to push its new blocks to the sender for a while longer. `held` is the sender's height. With
-    /// `mend`, the blocks that were sent past that height did not arrive.
+    /// `mend`, the blocks that were sent past that height did not arrive. With `idle`, the ring is saving nothing, and
+    /// the sender will not ask again for several seconds.
     Follow {
         held: Option<Height>,
         mend: bool,
+        idle: bool,
     },
     Push(Push),
     /// Asks for `Compared`, with the successions from this epoch on.

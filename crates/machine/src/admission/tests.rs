@@ -100,7 +100,7 @@ impl Admission {
 
 #[test]
 fn what_a_role_never_sends_is_an_offence() {
-    let follow = ToHolder::Follow { held: Some(Height(0)), mend: false };
+    let follow = ToHolder::Follow { held: Some(Height(0)), mend: false, idle: false };
     let follow = |ring| Message::Tree(ToTree::Holder { ring, message: follow.clone() });
     let client = Peer::Client(link(0));
     for (message, allowed) in [

@@ -12,6 +12,7 @@ use keel_machine::Instant;
 use keel_proof::{Height, Position, Role, ServerId};
 use keel_wire::tree::ToHolder;
 
+use super::parent::IDLE_BEAT;
 use crate::budget::TO_SECONDARIES;
 use crate::chain::Chain;
 use crate::turn::Turn;
@@ -53,12 +54,12 @@ struct Child {
 }
 
 impl Feed {
-    pub fn on_follow(&mut self, turn: &Turn, from: ServerId, held: Option<Height>, mend: bool) {
+    pub fn on_follow(&mut self, turn: &Turn, from: ServerId, held: Option<Height>, mend: bool, idle: bool) {
         self.expire(turn);
         let known = self.children.remove(&from);
         let seated =
             known.as_ref().is_some_and(|child| child.seated_until.is_some()) || self.has_seat(turn, from);
-        let seated_until = seated.then(|| turn.after(LEASE));
+        let seated_until = seated.then(|| turn.after(if idle { IDLE_BEAT + LEASE } else { LEASE }));
         let child = match known {
             Some(child) if !mend && held >= child.expected => {
                 Child { sent: child.sent.max(held), expected: child.sent, seated_until, ..child }

@@ -12,7 +12,7 @@ use keel_proof::{Committee, Hash, Head, ServerId};
 use crate::turn::Turn;
 
 /// A ring certifies a head every second. With an older one, our usual witnesses may be in league.
-const SUSPECT_AGE: Duration = Duration::from_millis(1500);
+pub const SUSPECT_AGE: Duration = Duration::from_millis(1500);
 /// With one this old, every member that we know of may have been replaced.
 const ORPHANED_AGE: Duration = Duration::from_secs(3);
 /// For each this many strangers, there is a beat more between one and the next.

@@ -6,21 +6,27 @@
 //!
 //! A parent may trail a little once, as in a slow moment. One that makes a habit of it is left too, and so is
 //! one that was caught lying, whatever it lied about.
+//!
+//! An idle ring still certifies an empty block each second. While those keep coming, the parent cannot be hiding
+//! much, so we ask it and the witnesses less often.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use keel_machine::flow::BanList;
 use keel_machine::{Instant, RareEvent};
-use keel_proof::{Head, Height, Lineage, ServerId};
+use keel_proof::{Block, Head, Height, Lineage, ServerId};
 use keel_wire::tree::{Tip, ToHolder};
 
-use super::lookout::Lookout;
+use super::lookout::{Lookout, SUSPECT_AGE};
 use crate::chain::{skips_epochs, verify_tip};
 use crate::turn::Turn;
 
 /// How often we renew our seat, and ask one witness.
 const BEAT: Duration = Duration::from_millis(500);
+/// The same while the ring is idle.
+pub const IDLE_BEAT: Duration = Duration::from_secs(8);
 const WITNESSES: usize = 3;
 /// How far a parent may trail. Up to half as much again is added at random before we fall back to a member.
 const LAG: Duration = Duration::from_millis(400);
@@ -62,6 +68,9 @@ pub struct Parent {
     gaps: u32,
     beat: Instant,
     beats: usize,
+    /// Until when the last push shows that the ring is idle, and until when our seat then needs no renewing.
+    idle_until: Instant,
+    idle_beat: Instant,
     lookout: Lookout,
     /// Whether the parent should start again from the height that we hold.
     mend: bool,
@@ -89,6 +98,8 @@ impl Parent {
             shunned: BanList::default(),
             beat: turn.now.instant + turn.jitter(BEAT),
             beats: 0,
+            idle_until: Instant::default(),
+            idle_beat: Instant::default(),
             lookout: Lookout::new(turn),
             lag: LAG,
             calm_at: turn.now.instant,
@@ -110,6 +121,19 @@ impl Parent {
     /// Asks for the blocks past our head again.
     pub fn mend(&mut self) {
         self.mend = true;
+    }
+
+    /// The parent pushed these blocks, and they were good.
+    pub fn on_blocks(&mut self, turn: &Turn, blocks: &[Arc<Block>]) {
+        let is_idle =
+            blocks.iter().all(|block| block.batch.entries.is_empty()) && self.server == self.elders[0];
+        let age =
+            blocks.last().filter(|_| is_idle).map_or(SUSPECT_AGE, |it| turn.now.time.since(it.head.time));
+        self.idle_until = turn.after(SUSPECT_AGE.saturating_sub(age));
+    }
+
+    fn next_beat(&self) -> Instant {
+        self.beat.max(self.idle_beat.min(self.idle_until))
     }
 
     /// A push began past our head.
@@ -172,7 +196,7 @@ impl Parent {
 
     fn adopt(&mut self, server: ServerId) {
         (self.server, self.mend, self.copy_rests_until) = (server, true, Instant::default());
-        (self.probation_ends, self.gaps) = (Instant::default(), 0);
+        (self.probation_ends, self.idle_until, self.gaps) = (Instant::default(), Instant::default(), 0);
         self.ahead.clear();
     }
 
@@ -195,7 +219,7 @@ impl Parent {
 
     pub fn deadline(&self) -> Instant {
         let late = self.ahead.values().map(|sighting| sighting.due);
-        late.chain(self.mend.then_some(self.mend_rests_until)).fold(self.beat, Instant::min)
+        late.chain(self.mend.then_some(self.mend_rests_until)).fold(self.next_beat(), Instant::min)
     }
 
     /// `head` is the one that we hold. `lineage` learns the successions that witnesses show.
@@ -205,7 +229,7 @@ impl Parent {
         if turn.is_liar(self.server) && self.elders.iter().any(|elder| !self.shuns(turn, *elder)) {
             self.leave(turn, Offence::Lied);
         }
-        let beat = turn.passed(self.beat);
+        let beat = turn.passed(self.next_beat());
         if beat {
             self.beat = turn.after(BEAT);
             self.elders = turn.place.elders(lineage.committee());
@@ -219,7 +243,9 @@ impl Parent {
             if mend {
                 self.mend_rests_until = turn.after(MEND_REST + turn.place.round_trip(self.server));
             }
-            turn.send(self.server, ToHolder::Follow { held, mend });
+            let idle = !turn.passed(self.idle_until);
+            self.idle_beat = if idle { turn.after(IDLE_BEAT) } else { turn.now.instant };
+            turn.send(self.server, ToHolder::Follow { held, mend, idle });
         }
     }
 

@@ -6,7 +6,8 @@ use std::sync::Arc;
 use keel_machine::{Event, Notice, RareEvent};
 use keel_proof::catalog::Record;
 use keel_proof::*;
-use keel_wire::tree::ToHolder;
+use keel_wire::Message;
+use keel_wire::tree::{ToHolder, ToTree};
 
 use crate::world::{HOME, MEMBERLESS, RING, World, between_holders, ms};
 
@@ -334,4 +335,25 @@ fn a_secondary_with_little_memory_checkpoints_sooner() {
     (0..6).for_each(|file| world.save(&file.to_string(), b"x"));
     world.run(ms(1000));
     assert!(stored(&world) > before);
+}
+
+#[test]
+fn the_followers_of_an_idle_ring_ask_seldom_and_still_leave_a_parent_that_hides_a_save() {
+    let mut world = World::new(4);
+    world.run(ms(2000));
+    world.sent.clear();
+    world.run(ms(16_000));
+    let [parent, child, ..] = world.ranked(HOME)[..] else { unreachable!() };
+    let asks = |(from, _, message): &&(ServerId, ServerId, Message)| {
+        *from == child && matches!(message, Message::Tree(ToTree::Holder { ring: RING, .. }))
+    };
+    assert_eq!(world.sent.iter().filter(asks).count(), 4, "its parent and a witness, twice each");
+
+    world.save("a", b"first");
+    assert!(world.is_current(child), "it has kept its seat");
+    world.run(ms(4000));
+    world.silence(&[parent]);
+    world.save("a", b"second");
+    world.run(ms(2500));
+    assert!(world.is_current(child));
 }

@@ -95,7 +95,7 @@ fn to_tree(pins: &mut Pins) {
         ToTree::Survey(TAG),
     ]);
     pins.variants([
-        ToHolder::Follow { held: Some(HEIGHT), mend: true },
+        ToHolder::Follow { held: Some(HEIGHT), mend: true, idle: false },
         ToHolder::Push(Push { blocks: vec![block()], tip: tip(), more: true }),
         ToHolder::Compare(EPOCH),
         ToHolder::Compared(tip()),

@@ -128,7 +128,8 @@ impl Messages {
             }
             FloodKind::Attests => Message::Ring(ToRing::Attest { ring, nonce: self.unique() }),
             FloodKind::Follows => {
-                let message = ToHolder::Follow { held: Some(Height(self.tag().0 % 1000)), mend: true };
+                let message =
+                    ToHolder::Follow { held: Some(Height(self.tag().0 % 1000)), mend: true, idle: true };
                 let ring = if self.directory.servers[&me].role == Role::Primary {
                     RingId::CATALOG
                 } else {

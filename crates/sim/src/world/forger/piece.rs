@@ -141,7 +141,7 @@ kinds! {
         Survey(tag),
     }
     ToHolder {
-        Follow { held, mend },
+        Follow { held, mend, idle },
         Push(push),
         Compare(epoch),
         Compared(tip),

@@ -12,12 +12,12 @@ use std::time::Duration;
 use keel_machine::admission::{Account, Admission};
 use keel_machine::{Action, GroupTurns, Input, Instant, Machine, Now, Part, Peer};
 use keel_proof::{Verifier, Work};
-use keel_wire::{Lane, Message};
+use keel_wire::Message;
 
 pub use costs::Processors;
 
 use super::traffic::size_of;
-use mailbox::Mailbox;
+use mailbox::{Line, Mailbox};
 
 /// A message that was admitted.
 pub struct Letter {
@@ -30,7 +30,7 @@ pub struct Letter {
 #[derive(Default)]
 pub struct NetworkThreads {
     /// Each connection of a server is a group. All clients are one more.
-    unread: GroupTurns<Option<(Account, Lane)>, (Account, Lane), (Part, Letter)>,
+    unread: GroupTurns<Option<Line>, Line, (Part, Letter)>,
     reading: Option<(Part, Letter)>,
     free_at: Instant,
 }
