@@ -115,6 +115,16 @@ pub(crate) async fn read_up_to(
     Ok(())
 }
 
+/// The bodies of the whole frames with which these bytes begin.
+pub(crate) fn bodies(mut bytes: &[u8]) -> impl Iterator<Item = &[u8]> {
+    std::iter::from_fn(move || {
+        let (length, rest) = bytes.split_first_chunk::<HEADER_BYTES>()?;
+        let body;
+        (body, bytes) = rest.split_at_checked(u32::from_le_bytes(*length) as usize)?;
+        Some(body)
+    })
+}
+
 pub(crate) fn decode<T: BorshDeserialize>(body: &[u8]) -> Result<T, LinkError> {
     borsh::from_slice(body).map_err(|_| LinkError::Garbage)
 }
@@ -157,6 +167,14 @@ mod tests {
             assert_eq!(decode(&read(&mut reader, FRAME_BYTES).await.unwrap()), Ok(value));
         }
         assert_eq!(read(&mut reader, FRAME_BYTES).await, Err(LinkError::Closed));
+    }
+
+    #[test]
+    fn a_frame_that_is_cut_short_is_left_for_later() {
+        let stream = [1, 0, 0, 0, 7, 0, 0, 0, 0, 2, 0, 0, 0, 8, 9];
+        let counts = Vec::from_iter((0..=stream.len()).map(|length| bodies(&stream[..length]).count()));
+        assert_eq!(counts, [0, 0, 0, 0, 0, 1, 1, 1, 1, 2, 2, 2, 2, 2, 2, 3]);
+        assert_eq!(Vec::from_iter(bodies(&stream)), [&[7][..], &[], &[8, 9]]);
     }
 
     #[tokio::test]

@@ -15,7 +15,8 @@ use keel_machine::{Action, Link, Notice, Part, Peer};
 use keel_net::{Inbox, PerKey};
 use keel_proof::limits::BATCH_ENTRIES;
 use keel_proof::{Entry, Invalid, Verifier};
-use keel_wire::ring::ToRing;
+use keel_wire::ring::{ToMember, ToRing};
+use keel_wire::tree::ToTree;
 use keel_wire::{Lane, Message};
 use tokio::sync::{Mutex, OwnedMutexGuard};
 use tokio::task::coop::consume_budget;
@@ -30,6 +31,9 @@ const STEPS_PER_CHECK: usize = 4;
 
 /// Checking more signatures together than this saves little, and holds the thread longer.
 const TOGETHER: usize = 32;
+
+/// A bundle takes one turn on its part's thread, so it must not be long.
+const BUNDLE_MESSAGES: usize = 16;
 
 /// How soon a message that waits for its turn first looks whether its account has changed.
 const LOOK_AGAIN: Duration = Duration::from_millis(2);
@@ -48,15 +52,8 @@ impl Inbox for Intake {
     async fn deliver(&self, from: Peer, message: Message, bytes: usize) {
         self.world.metrics.on_message(from, &message);
         let (account, _turn) = self.take_turn(from, &message, bytes).await;
-        let part = Part::of(&message).unwrap_or(Part::Tree);
-        let payer = match self.admit(from, account, &message, bytes).await {
-            Ok(payer) => payer,
-            Err(Refusal::Offence(why)) => return self.blame(part, from, why),
-            Err(Refusal::Unexpected) => {
-                self.world.metrics.unexpected_messages.inc();
-                return;
-            }
-        };
+        let Some(payer) = self.admit(from, account, &message, bytes).await else { return };
+        let part = part_of(&message);
         let Some(mailbox) = self.world.mailboxes.get(part) else { return };
         if let (Peer::Client(link), Message::Ring(ToRing::Submit { .. })) = (from, &message)
             && !payer.is_limited
@@ -68,6 +65,22 @@ impl Inbox for Intake {
             self.blame(part, from, why);
         }
         mailbox.post(payer, message, bytes).await;
+    }
+
+    async fn deliver_together(&self, from: Peer, messages: Vec<(Message, usize)>) {
+        let mut messages = messages.into_iter().peekable();
+        while let Some((first, bytes)) = messages.next() {
+            if !is_vote_or_attestation(&first) {
+                self.deliver(from, first, bytes).await;
+                continue;
+            }
+            let part = part_of(&first);
+            let is_alike =
+                |(next, _): &(Message, usize)| is_vote_or_attestation(next) && part_of(next) == part;
+            let mut bundle = vec![(first, bytes)];
+            bundle.extend(std::iter::from_fn(|| messages.next_if(is_alike)).take(BUNDLE_MESSAGES - 1));
+            self.deliver_bundle(from, part, bundle).await;
+        }
     }
 
     fn flush(&self, link: Link) {
@@ -98,6 +111,21 @@ impl Intake {
         Self { verifier, world, turns: PerKey::default(), unchecked: Default::default() }
     }
 
+    /// Each message is admitted by itself. They share a turn here, and a turn in the mailbox.
+    async fn deliver_bundle(&self, from: Peer, part: Part, bundle: Vec<(Message, usize)>) {
+        let (account, _turn) = self.take_turn(from, &bundle[0].0, bundle[0].1).await;
+        let (mut admitted, mut all_bytes, mut payer) = (Vec::with_capacity(bundle.len()), 0, None);
+        for (message, bytes) in bundle {
+            if let Some(paying) = self.admit(from, account, &message, bytes).await {
+                admitted.push(message);
+                (all_bytes, payer) = (all_bytes + bytes, Some(paying));
+            }
+        }
+        if let Some((payer, mailbox)) = payer.zip(self.world.mailboxes.get(part)) {
+            mailbox.post_bundle(payer, admitted, all_bytes).await;
+        }
+    }
+
     fn gather(&self, link: Link, letter: Letter) {
         let mut unchecked = self.unchecked.lock();
         let letters = unchecked.entry(link).or_default();
@@ -124,8 +152,18 @@ impl Intake {
         }
     }
 
+    /// `None` if the message is refused.
+    async fn admit(&self, from: Peer, account: Account, message: &Message, bytes: usize) -> Option<Payer> {
+        match self.judge(from, account, message, bytes).await {
+            Ok(payer) => return Some(payer),
+            Err(Refusal::Offence(why)) => self.blame(part_of(message), from, why),
+            Err(Refusal::Unexpected) => _ = self.world.metrics.unexpected_messages.inc(),
+        }
+        None
+    }
+
     /// Waits until the account has paid its debts.
-    async fn admit(
+    async fn judge(
         &self,
         peer: Peer,
         account: Account,
@@ -162,4 +200,18 @@ impl Intake {
     fn blame(&self, part: Part, peer: Peer, why: Invalid) {
         self.world.perform(part, Action::Notice(Notice::Misbehaved { peer, why }));
     }
+}
+
+/// No part handles a reply, and admission refuses it.
+fn part_of(message: &Message) -> Part {
+    Part::of(message).unwrap_or(Part::Tree)
+}
+
+/// These are many, small, and quick to handle.
+fn is_vote_or_attestation(message: &Message) -> bool {
+    matches!(
+        message,
+        Message::Ring(ToRing::Member { message: ToMember::Vote(_), .. } | ToRing::Attest { .. })
+            | Message::Tree(ToTree::Attested { .. })
+    )
 }

@@ -105,6 +105,8 @@ struct Line {
 pub(crate) struct Letter {
     payer: Payer,
     pub message: Message,
+    /// The rest of a bundle, which is handled in the same turn.
+    following: Vec<Message>,
     /// From its group's part, and from the whole pool.
     memory: [Option<OwnedSemaphorePermit>; 2],
 }
@@ -158,6 +160,15 @@ impl Mailbox {
         self.post_all([letter]);
     }
 
+    /// As [`Self::post`], for messages of one lane that take a single turn.
+    pub async fn post_bundle(&self, payer: Payer, mut messages: Vec<Message>, wire_bytes: usize) {
+        if !messages.is_empty() {
+            let first = messages.remove(0);
+            let bytes = wire_bytes + messages.len() * MESSAGE_OVERHEAD_BYTES;
+            self.post_all([Letter { following: messages, ..self.make_room(payer, first, bytes).await }]);
+        }
+    }
+
     /// Waits until the account's backlog has shrunk and the message fits in memory. The letter holds that memory.
     pub async fn make_room(&self, payer: Payer, message: Message, wire_bytes: usize) -> Letter {
         let brake = self.queues.lock().lines_of(payer.peer).brake(payer, message.lane());
@@ -168,7 +179,7 @@ impl Mailbox {
             if matches!(payer.peer, Peer::Server(_)) { &self.server_memory } else { &self.client_memory };
         let pool = if message.lane() == Lane::Bulk { &pools.bulk } else { &pools.other };
         let memory = pool.take(payer.account, wire_bytes + MESSAGE_OVERHEAD_BYTES).await;
-        Letter { payer, message, memory }
+        Letter { payer, message, following: Vec::new(), memory }
     }
 
     pub fn post_all(&self, letters: impl IntoIterator<Item = Letter>) {
@@ -245,10 +256,13 @@ impl Mailbox {
         while count < waiting && time < most.time {
             let (key, next) = lines(&mut queues).pop(self.clock.instant());
             let (payer, took) = match next {
-                Next::Handle(Letter { payer, message, memory }) => MutexGuard::unlocked(&mut queues, || {
-                    drop(memory);
-                    (payer, handle(Input::Message(payer.peer, message), Some(payer)))
-                }),
+                Next::Handle(Letter { payer, message, following, memory }) => {
+                    MutexGuard::unlocked(&mut queues, || {
+                        drop(memory);
+                        let handle = |message| handle(Input::Message(payer.peer, message), Some(payer));
+                        (payer, std::iter::once(message).chain(following).map(handle).sum())
+                    })
+                }
                 Next::Drop(letter) => {
                     queues.dropped_reads += 1;
                     (letter.payer, Duration::ZERO)
@@ -427,6 +441,24 @@ mod tests {
         }
         let run = take_beside(&mailbox, Some(liar.account));
         assert_eq!((count_from(&run, member), count_from(&run, liar)), (150, 3));
+    }
+
+    #[test]
+    fn a_bundle_is_handed_over_in_order_and_pays_for_all_its_messages() {
+        let (mailbox, bundler, member) = (Mailbox::new(0), server(1), server(2));
+        let attest = |n| Message::Ring(ToRing::Attest { ring: RingId(n), nonce: Hash::default() });
+        for first in (0..500).step_by(10) {
+            let posting = pin!(mailbox.post_bundle(bundler, (first..first + 10).map(attest).collect(), 0));
+            assert!(posting.poll(&mut Context::from_waker(Waker::noop())).is_ready());
+        }
+        assert!((0..500).all(|_| post(&mailbox, member)));
+        let run = take(&mailbox);
+        assert!(count_from(&run, bundler).abs_diff(count_from(&run, member)) <= 20);
+        let bundled = run.iter().filter_map(|input| match input {
+            Input::Message(from, message) if *from == bundler.peer => Some(message),
+            _ => None,
+        });
+        assert!(bundled.zip(0..).all(|(message, n)| *message == attest(n)));
     }
 
     #[test]

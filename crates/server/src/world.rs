@@ -40,7 +40,10 @@ pub(crate) struct World {
 
 impl World {
     pub fn perform(&self, part: Part, action: Action) {
-        self.admission.lock().observe(self.clock.instant(), &action);
+        // The network's threads take this lock for each message, and most actions are of no concern to it.
+        if Admission::is_concerned_by(&action) {
+            self.admission.lock().observe(self.clock.instant(), &action);
+        }
         self.metrics.on_action(part, &action);
         match action {
             Action::Send(MONITOR, message) => drop(self.monitor.send(message)),

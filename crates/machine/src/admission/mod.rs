@@ -129,7 +129,16 @@ impl Admission {
         self.accounts.gone(link);
     }
 
-    /// Must be shown every action of every part, before the action is carried out.
+    /// False only if [`Self::observe`] would ignore the action.
+    pub fn is_concerned_by(action: &Action) -> bool {
+        match action {
+            Action::Send(_, message) | Action::Broadcast(_, message) => Row::of(message).asks.is_some(),
+            Action::Write(_) => false,
+            _ => true,
+        }
+    }
+
+    /// Must be shown every action that concerns it, of every part, before the action is carried out.
     pub fn observe(&mut self, now: Instant, action: &Action) {
         match action {
             Action::Send(Peer::Server(to), message) => self.expect_answers(now, &[*to], message),

@@ -49,6 +49,19 @@ pub trait Inbox: Send + Sync + 'static {
     /// Nothing more is read from that connection until this returns. `bytes` is the size on the wire.
     fn deliver(&self, from: Peer, message: Message, bytes: usize) -> impl Future<Output = ()> + Send;
 
+    /// As [`Self::deliver`] for each of these, which a server sent in one write.
+    fn deliver_together(
+        &self,
+        from: Peer,
+        messages: Vec<(Message, usize)>,
+    ) -> impl Future<Output = ()> + Send {
+        async move {
+            for (message, bytes) in messages {
+                self.deliver(from, message, bytes).await;
+            }
+        }
+    }
+
     /// A client's connection has stopped delivering for now, whatever it waits for. An inbox that gathers messages,
     /// to treat them together, must pass them on.
     fn flush(&self, _: Link) {}
@@ -269,7 +282,7 @@ impl<I: Inbox> Acceptor<I> {
         let (inbox, arriving, meter) = (&*self.inbox, &self.arriving, &*self.meter);
         let padding = padding::Allowance::new(from, lane);
         let reader = Reader {
-            stream,
+            stream: reader::buffered(stream, from, lane),
             from,
             lane,
             most_frame_bytes,

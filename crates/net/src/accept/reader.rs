@@ -1,4 +1,6 @@
 //! Reads one accepted connection into the inbox, no faster than the inbox and the peer take things.
+//!
+//! After each sync, a server sends the votes of all its rings in one write. Those are delivered together.
 
 use std::convert::Infallible;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -6,7 +8,7 @@ use std::time::Duration;
 
 use keel_machine::Peer;
 use keel_wire::{Lane, Message};
-use tokio::io::AsyncRead;
+use tokio::io::{AsyncBufReadExt, AsyncRead, BufReader};
 use tokio::time::timeout;
 
 use super::arriving::{Arriving, FREE_BYTES, Reservation};
@@ -17,8 +19,12 @@ use crate::{Inbox, LinkError, Meter, frame, padding};
 /// How long a client's large frame may take to arrive.
 const LARGE_FRAME: Duration = Duration::from_secs(60);
 
+/// Holds the votes of about a dozen rings.
+const VOTES_BUFFER_BYTES: usize = 8 * 1024;
+
 pub(super) struct Reader<'a, S, I> {
-    pub stream: S,
+    /// See [`buffered`].
+    pub stream: BufReader<S>,
     pub from: Peer,
     pub lane: Lane,
     pub most_frame_bytes: usize,
@@ -34,7 +40,15 @@ pub(super) struct Reader<'a, S, I> {
 /// A frame, which keeps its memory reserved until the inbox has taken it.
 struct Received {
     body: Vec<u8>,
+    /// The whole frames that were buffered behind it, with their headers.
+    following: Vec<u8>,
     reservation: Reservation,
+}
+
+/// Only a server's connection for votes gets a buffer. Every read bypasses a buffer of one byte.
+pub(super) fn buffered<S: AsyncRead>(stream: S, from: Peer, lane: Lane) -> BufReader<S> {
+    let carries_votes = matches!(from, Peer::Server(_)) && lane == Lane::Votes;
+    BufReader::with_capacity(if carries_votes { VOTES_BUFFER_BYTES } else { 1 }, stream)
 }
 
 impl<S: AsyncRead + Unpin, I: Inbox> Reader<'_, S, I> {
@@ -51,9 +65,10 @@ impl<S: AsyncRead + Unpin, I: Inbox> Reader<'_, S, I> {
             loop {
                 match self.next().await {
                     // What is on the lab's wide area counts as being on the wire, and not in our memory.
-                    Ok(Received { body, .. }) => {
-                        let bytes = body.len();
-                        departures.send(Received { body, reservation: Reservation::default() }, bytes).await;
+                    Ok(mut received) => {
+                        received.reservation = Reservation::default();
+                        let bytes = received.body.len() + received.following.len();
+                        departures.send(received, bytes).await;
                     }
                     // What is in flight still arrives.
                     Err(ended) => return Ok(ended),
@@ -89,7 +104,18 @@ impl<S: AsyncRead + Unpin, I: Inbox> Reader<'_, S, I> {
         };
         self.meter.count_received(&body);
         self.used.store(true, Relaxed);
-        Ok(Received { body, reservation })
+        Ok(Received { body, following: self.take_buffered_frames(), reservation })
+    }
+
+    fn take_buffered_frames(&mut self) -> Vec<u8> {
+        let mut length = 0;
+        for body in frame::bodies(self.stream.buffer()) {
+            self.meter.count_received(body);
+            length += frame::HEADER_BYTES + body.len();
+        }
+        let frames = self.stream.buffer()[..length].to_vec();
+        self.stream.consume(length);
+        frames
     }
 }
 
@@ -99,13 +125,19 @@ async fn deliver(
     replies: Option<&Outbox>,
     inbox: &impl Inbox,
 ) -> Result<(), LinkError> {
-    let Received { body, reservation: _reservation } = received;
+    let Received { body, following, reservation: _reservation } = received;
     let (message, bytes) = (frame::decode::<Message>(&body)?, body.len());
     drop(body);
     if let Some((outbox, (tag, content_bytes))) = replies.zip(message.chunk_asked_for()) {
         outbox.reserve(tag, content_bytes).await;
     }
-    inbox.deliver(from, message, bytes).await;
+    if following.is_empty() {
+        inbox.deliver(from, message, bytes).await;
+    } else {
+        let following = frame::bodies(&following).map(|body| Ok((frame::decode(body)?, body.len())));
+        let messages = std::iter::once(Ok((message, bytes))).chain(following);
+        inbox.deliver_together(from, messages.collect::<Result<_, LinkError>>()?).await;
+    }
     // Frames that are already decrypted never wait, so a flood of them would keep other links waiting.
     tokio::task::coop::consume_budget().await;
     Ok(())
