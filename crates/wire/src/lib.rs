@@ -4,6 +4,7 @@
 
 pub mod admin;
 pub mod depot;
+pub mod outcomes;
 pub mod reply;
 pub mod ring;
 pub mod tree;

@@ -6,6 +6,8 @@ use keel_proof::{
     Answer, Certificate, Epoch, Freshness, Hash, Head, Proof, Receipt, RingId, Seal, Succession, Time, View,
 };
 
+use crate::outcomes::Outcomes;
+
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Reply {
     /// To a read; and to an update, as the answer to the query for its outcome.
@@ -46,6 +48,8 @@ pub enum Reply {
     },
     /// Advice from a secondary, ahead of its reply to a read: the reader should spread its reads of this ring.
     Crowded(RingId),
+    /// To several updates, whose tags it holds. The reply's own tag means nothing.
+    Outcomes(Outcomes),
 }
 
 /// One server's word for why it gives no answer. It is never an outcome.

@@ -289,6 +289,12 @@ impl Core {
     }
 
     pub fn receive(&mut self, now: Now, from: ServerId, tag: Tag, reply: Reply, out: &mut Vec<Output>) {
+        if let Reply::Outcomes(outcomes) = reply {
+            for (tag, answer) in outcomes.answers() {
+                self.receive(now, from, tag, Reply::Answer { answer, freshness: None, slice: None }, out);
+            }
+            return;
+        }
         if let Reply::Crowded(ring) = reply {
             return self.knowledge.on_crowded(now.instant, ring, from);
         }

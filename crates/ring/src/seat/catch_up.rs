@@ -401,10 +401,8 @@ impl Seat {
 
     /// Looks up every waiting request, after a jump over the blocks that would have settled them.
     pub(super) fn settle_all(&mut self, step: &mut Step) {
-        for request in self.pool.keys().into_iter().chain(self.waiters.requests()) {
-            if self.is_decided(&request) {
-                self.settle(step, request);
-            }
-        }
+        let waiting = self.pool.keys().into_iter().chain(self.waiters.requests());
+        let decided = Vec::from_iter(waiting.filter(|request| self.is_decided(request)));
+        self.settle(step, decided);
     }
 }

@@ -7,8 +7,9 @@ use std::time::Duration;
 
 use keel_machine::{Action, Event, Part, RareEvent};
 use keel_proof::{
-    Answer, Block, Certificate, Head, Height, Invalid, Query, RequestKey, Succession, Time, Verified,
+    Answer, Block, Certificate, Head, Height, Invalid, Proof, Query, RequestKey, Succession, Time, Verified,
 };
+use keel_wire::outcomes::Outcomes;
 use keel_wire::reply::Reply;
 use keel_wire::ring::Vote;
 
@@ -81,10 +82,11 @@ impl Seat {
                 let leader = committee.leader(held.block.batch.view).server;
                 step.throughput.count(step.now.instant, leader, &held.block, committee.members.len() - 1);
             }
-            for (request, _) in &held.executed.outcomes {
-                self.settle(step, *request);
-            }
         }
+        self.settle(
+            step,
+            finals.iter().flat_map(|held| &held.executed.outcomes).map(|(request, _)| *request),
+        );
         self.publish(step, finals.into_iter().map(|held| held.block).collect());
     }
 
@@ -96,12 +98,41 @@ impl Seat {
         self.on_proposals_certified(step, height);
     }
 
-    /// A request has its outcome.
-    pub(super) fn settle(&mut self, step: &mut Step, request: RequestKey) {
-        self.pool.remove(&request);
-        if self.rejoin.is_done() {
-            let waiters = self.waiters.take(&request);
-            self.answer(step, request, &waiters);
+    /// These requests have their outcomes.
+    pub(super) fn settle(&mut self, step: &mut Step, requests: impl IntoIterator<Item = RequestKey>) {
+        let mut waiting = Vec::new();
+        for request in requests {
+            self.pool.remove(&request);
+            if self.rejoin.is_done() {
+                waiting.extend(self.waiters.take(&request).into_iter().map(|waiter| (request, waiter)));
+            }
+        }
+        waiting.sort_by_key(|(_, waiter)| waiter.link.number);
+        for of_one_link in waiting.chunk_by(|(_, first), (_, second)| first.link == second.link) {
+            self.answer_together(step, of_one_link);
+        }
+    }
+
+    /// Answers the waiters of one connection in as few replies as possible.
+    fn answer_together(&self, step: &mut Step, waiting: &[(RequestKey, Waiter)]) {
+        let Some(certificate) = self.chain.certificate() else { return };
+        let (link, mut replies) = (waiting[0].1.link, Vec::<Outcomes>::new());
+        for (request, waiter) in waiting {
+            if waiting.len() == 1 || !self.lineage.since(waiter.asker.epoch).is_empty() {
+                self.answer(step, *request, waiter);
+            } else if let Some(proof) = self.prove_outcome(*request)
+                && !replies.last_mut().is_some_and(|last| last.try_add(waiter.asker.tag, &proof))
+            {
+                let mut next = Outcomes::new(Certificate::clone(certificate));
+                if next.try_add(waiter.asker.tag, &proof) {
+                    replies.push(next);
+                } else {
+                    self.answer(step, *request, waiter);
+                }
+            }
+        }
+        for outcomes in replies {
+            step.reply(link, outcomes.proofs[0].0, Reply::Outcomes(outcomes));
         }
     }
 
@@ -114,18 +145,19 @@ impl Seat {
         }
     }
 
-    pub(super) fn answer(&self, step: &mut Step, request: RequestKey, waiters: &[Waiter]) {
-        let Some(certificate) = self.chain.certificate().filter(|_| !waiters.is_empty()) else { return };
-        let Ok((_, proof)) = self.chain.last().state.prove(&certificate.head.range, &Query::Outcome(request))
-        else {
+    pub(super) fn answer(&self, step: &mut Step, request: RequestKey, waiter: &Waiter) {
+        let Some((certificate, proof)) = self.chain.certificate().zip(self.prove_outcome(request)) else {
             return;
         };
-        for waiter in waiters {
-            let successions = self.lineage.since(waiter.asker.epoch).to_vec();
-            let answer =
-                Answer { successions, certificate: certificate.clone().into_inner(), proof: proof.clone() };
-            step.reply(waiter.link, waiter.asker.tag, Reply::Answer { answer, freshness: None, slice: None });
-        }
+        let successions = self.lineage.since(waiter.asker.epoch).to_vec();
+        let answer = Answer { successions, certificate: Certificate::clone(certificate), proof };
+        step.reply(waiter.link, waiter.asker.tag, Reply::Answer { answer, freshness: None, slice: None });
+    }
+
+    /// Under the final head.
+    fn prove_outcome(&self, request: RequestKey) -> Option<Proof> {
+        let last = self.chain.last();
+        last.state.prove(&last.head.range, &Query::Outcome(request)).ok().map(|(_, proof)| proof)
     }
 
     /// Saves a client with no member nearby the detour of its certificate through one.

@@ -98,7 +98,7 @@ impl Seat {
         }
         let decided = self.is_decided(&request);
         if decided && self.rejoin.is_done() {
-            self.answer(step, request, &[waiter]);
+            self.answer(step, request, &waiter);
         } else if request.expires <= step.now.time + REQUEST_LIFETIME + CLOCK_TOLERANCE {
             self.waiters.add(request, waiter);
         }

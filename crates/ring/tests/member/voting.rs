@@ -2,10 +2,16 @@
 
 use std::time::Duration;
 
+use keel_machine::Action;
 use keel_proof::Phase::{Commit, Prepare};
-use keel_proof::{MerklePath, Seal, View, encode};
+use keel_proof::{Found, MerklePath, Proof, Query, Seal, View, encode};
+use keel_rules::Rules;
+use keel_wire::outcomes::Outcomes;
+use keel_wire::reply::Reply;
 use keel_wire::ring::{Standing, ToMember, Vote};
+use keel_wire::{Message, Tag};
 
+use crate::peers::futile;
 use crate::stage::{MOMENT, Stage};
 
 #[test]
@@ -188,4 +194,36 @@ fn the_seal_of_a_commit_cannot_be_made_from_that_of_its_prepare() {
     };
     let ((a, ours), (b, theirs)) = (sibling(2), sibling(3));
     assert!(a == b && ours != theirs, "the commit's sibling is one that others can work out");
+}
+
+#[test]
+fn the_updates_of_one_connection_and_block_share_replies_and_each_has_its_own_proof() {
+    let mut stage = Stage::new(3);
+    let entries = Vec::from_iter((0..100).map(|_| stage.peers.entry(1, stage.now.time, futile())));
+    entries.iter().for_each(|entry| stage.submit(entry.clone()));
+    let head = stage.peers.build_of(&stage.peers.genesis.clone(), 0, stage.now.time, entries.clone());
+    stage.propose(0, &head);
+    [Prepare, Commit].into_iter().for_each(|phase| stage.votes(&[0, 1], phase, 0, &head));
+
+    let replies = Vec::from_iter(stage.actions.iter().filter_map(|action| match action {
+        Action::Send(_, Message::Reply(_, Reply::Outcomes(outcomes))) => Some(outcomes),
+        _ => None,
+    }));
+    assert_eq!(Vec::from_iter(replies.iter().map(|reply| reply.answers().count())), [64, 36]);
+    assert!(replies.iter().all(|reply| reply.nodes.0.len() < reply.proofs.len()));
+    let Rules { verifier, committee, .. } = &stage.peers.rules;
+    for ((_, answer), entry) in replies.iter().flat_map(|reply| reply.answers()).zip(&entries) {
+        let query = Query::Outcome(entry.signed.request.request_key());
+        let found =
+            verifier.certificate(committee, answer.certificate).unwrap().lookup(&query, &answer.proof);
+        assert!(matches!(*found.unwrap(), Found::Outcome(Some(_))));
+    }
+
+    // A liar cannot make a client verify one large node, or one reply, without end.
+    let (nodes, proofs) =
+        (Proof(vec![vec![0; 1 << 20].into(), vec![0].into()]), vec![(Tag(0), [0, 1, 2].repeat(1000)); 1000]);
+    let hostile = Outcomes { nodes, proofs, ..replies[0].clone() };
+    assert!(
+        hostile.answers().flat_map(|(_, answer)| answer.proof.0).map(|node| node.len()).sum::<usize>() < 1000
+    );
 }

@@ -59,6 +59,9 @@ impl Waits {
 
     pub fn on_action(&self, part: Part, action: &Action) {
         match action {
+            Action::Send(Peer::Client(link), Message::Reply(_, reply @ Reply::Outcomes(outcomes))) => {
+                outcomes.proofs.iter().for_each(|(tag, _)| self.on_reply(*link, *tag, reply));
+            }
             Action::Send(Peer::Client(link), Message::Reply(tag, reply)) => self.on_reply(*link, *tag, reply),
             Action::Sync(ticket) if part == Part::Ring => {
                 self.syncing.lock().push_back((*ticket, Instant::now()))

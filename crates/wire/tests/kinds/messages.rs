@@ -155,6 +155,11 @@ fn replies(pins: &mut Pins) {
             slice: Some(Slice(blob())),
         },
         Reply::Crowded(RING),
+        Reply::Outcomes(keel_wire::outcomes::Outcomes {
+            certificate: answer().certificate,
+            nodes: Proof(vec![blob()]),
+            proofs: vec![(TAG, vec![0])],
+        }),
     ]);
     pins.variants([
         Declined::Busy,

@@ -60,6 +60,15 @@ pub(super) fn forge(scene: &mut Scene, question: Option<Question>, reply: &mut R
                 *seal = real;
             }
         }
+        (Reply::Outcomes(outcomes), 0 | 1) => spoil_proof(scene, &mut outcomes.nodes),
+        (Reply::Outcomes(outcomes), 2 | 3) => {
+            // Each update gets the proof of the next one's outcome.
+            for at in 1..outcomes.proofs.len() {
+                let [(_, earlier), (_, later)] = &mut outcomes.proofs[at - 1..=at] else { continue };
+                std::mem::swap(earlier, later);
+            }
+        }
+        (Reply::Outcomes(outcomes), _) => forge_certificate(scene, &mut outcomes.certificate, None),
         (Reply::Receipt(receipt), _) => receipt.expires.0 ^= 1 << 40,
         (Reply::Stock { held, lacking }, _) => std::mem::swap(held, lacking),
         (

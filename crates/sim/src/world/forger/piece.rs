@@ -15,6 +15,7 @@ use keel_proof::{
 use keel_proof::{ServerId, SignedRequest, Succession, Time, View};
 use keel_wire::admin::{Holdings, Instruction, Report};
 use keel_wire::depot::{Challenge, Relay, Response, Step, ToDepot, Transfer, Uploader};
+use keel_wire::outcomes::Outcomes;
 use keel_wire::reply::{Declined, Reply};
 use keel_wire::ring::{
     Asker, Echo, Intent, NewView, Parcel, Progress, Standing, ToMember, ToRing, Update, ViewChange, Vote,
@@ -175,6 +176,7 @@ kinds! {
         Holdings(holdings),
         Abridged { certificate, proof, slice },
         Crowded(ring),
+        Outcomes(outcomes),
     }
     Declined { Busy, Lacking, Behind(time), NoQuorum, NotHere(successions), NoContent, Full, NotWriter, Invalid(epoch, why) }
 }
@@ -187,6 +189,7 @@ structures! {
     Held { head, nodes }
     Instruction { ring, mandate, successions, prepared }
     NewView { view, changes, base }
+    Outcomes { certificate, nodes, proofs }
     Parcel { block, contents }
     Progress { ring, epoch, view, certified, fit, busy, delay_ms, stocked }
     Push { blocks, tip, more }
@@ -199,7 +202,7 @@ structures! {
 }
 
 wholes! {
-    bool, u16, u64, String, Intent, PublicKey, Attestation, Blob, Block, ChunkId, Content, Echo, Epoch, Evidence, Freshness, Hash, Head,
+    bool, u8, u16, u64, String, Intent, PublicKey, Attestation, Blob, Block, ChunkId, Content, Echo, Epoch, Evidence, Freshness, Hash, Head,
     Height, Holdings, Mandate, NodeId, Pass, ProjectId, Proof, Purpose, Query, Quorum, Receipt, Report, RequestKey, RingId,
     Seal, ServerId, SignedRequest, Slice, Span, Succession, Tag, Time, View, ViewChange, Vote,
 }
