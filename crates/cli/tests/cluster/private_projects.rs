@@ -5,6 +5,7 @@ use std::fs;
 use keel_client::{Error, Pick, PrivacyError, Recency, WHOLE};
 use keel_proof::content::Content;
 use keel_proof::{Condition, Hash, Key, Metadata, Op};
+use tokio::io::AsyncWriteExt;
 
 use crate::harness::{Cluster, PATIENCE};
 use crate::projects::Shell;
@@ -109,6 +110,34 @@ async fn a_private_file_is_read_by_range_and_sent_and_fetched_only_where_it_diff
     assert!(fs::read(folder.path().join("file")).unwrap() == bytes);
     assert!(meter.received() - received < bytes.len() as u64 / 2);
     assert!(user.fetch(&key, content, WHOLE).await.unwrap() == bytes);
+}
+
+#[tokio::test]
+async fn an_upload_that_outlasts_a_change_of_key_goes_on_under_the_new_key() {
+    let cluster = Cluster::start();
+    let connect = || cluster.profile().connect().unwrap().with_patience(PATIENCE);
+    let (owner, writer, bytes) = (connect(), connect(), noise(12 * MIB));
+    let project = owner.create_private_project("trial", owner.client().site(), 1).await.unwrap().id;
+    let (key, meter) = (Key::new(project, "file"), writer.client().endpoint().meter());
+    writer.save(&key, bytes.clone().into(), Condition::Always).await.unwrap().saved().unwrap();
+
+    // Under the old key, the servers would have every chunk already.
+    let (sent, (reader, mut pipe)) = (meter.sent(), tokio::io::duplex(MIB));
+    let feed = async {
+        pipe.write_all(&bytes[..4 * MIB]).await.unwrap();
+        owner.share(project, vec![(keel_net::random_key().public(), None)]).await.unwrap().saved().unwrap();
+        pipe.write_all(&bytes[4 * MIB..]).await.unwrap();
+        drop(pipe);
+    };
+    let staged = tokio::join!(writer.stage(&key, reader), feed).0.unwrap();
+    assert!(meter.sent() - sent > 8 * MIB as u64);
+
+    let (content, local) = (staged.content, cluster.folder().join("file"));
+    let prepared = writer.prepare_staged(&key, staged, Condition::Always, Metadata::new()).await.unwrap();
+    writer.submit(&prepared).await.unwrap().saved().unwrap();
+    assert!(owner.read(&key, Pick::Latest, WHOLE, Recency::Fresh).await.unwrap().bytes == bytes);
+    fs::write(&local, &bytes).unwrap();
+    assert!(owner.matches_file(&key, content, &local).await.unwrap());
 }
 
 #[tokio::test]

@@ -1,6 +1,8 @@
 //! The core against servers that forge, replay, decline and stay silent. Each test plays the servers,
 //! with real keys, real rules and real proofs.
 
+mod colluders;
+mod private_projects;
 mod profile;
 mod reads;
 mod ring;

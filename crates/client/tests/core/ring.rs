@@ -40,6 +40,11 @@ pub fn owner() -> SecretKey {
 
 /// Six sites on a line, 20 ms apart. Site n has the primary 10n, and the secondaries 10n+1 and 10n+2.
 pub fn founding() -> Founding {
+    founding_at(|_| String::new())
+}
+
+/// As [`founding`], with an address for each server.
+pub fn founding_at(mut address_of: impl FnMut(ServerId) -> String) -> Founding {
     let site = |id: u16| Site {
         id: SiteId(id),
         name: format!("site{id}"),
@@ -50,7 +55,7 @@ pub fn founding() -> Founding {
         name: format!("server{id}"),
         site: SiteId((id / 10) as u16),
         role: if id.is_multiple_of(10) { Role::Primary } else { Role::Secondary },
-        address: String::new(),
+        address: address_of(ServerId(id)),
         identity: secret("identity", id).public(),
     };
     let ids = || (0..60).filter(|id| id % 10 < 3);
@@ -110,17 +115,11 @@ impl Ring {
             draft.push(entry).unwrap();
         }
         self.last = draft.finish().unwrap().1;
-        let claim = Claim::Vote(Phase::Commit, self.last.head.ballot(self.view));
-        let votes: BTreeMap<_, _> =
-            committee.servers().take(3).map(|server| (server, seal(&committee, server, claim))).collect();
-        let (head, votes) = (self.last.head.clone(), votes.into_iter().collect());
-        let certificate =
-            Certificate(Arc::new(Quorum { phase: Phase::Commit, view: self.view, head, votes }));
-        if let Some(handover) = self.last.handover(&certificate) {
+        let moment = Moment::of(&committee, self.view, &self.last);
+        if let Some(handover) = self.last.handover(&moment.certificate) {
             self.lineage.extend(&Verifier::default(), &[handover]).unwrap();
         }
-        let successions = self.lineage.since(Epoch(0)).to_vec();
-        Moment { certificate, committee, successions, state: self.last.state.clone() }
+        Moment { successions: self.lineage.since(Epoch(0)).to_vec(), ..moment }
     }
 
     pub fn apply(&mut self, author: &SecretKey, path: &str, op: Op) -> Moment {
@@ -182,6 +181,16 @@ fn rules(directory: &Arc<Directory>, lineage: &Lineage) -> Rules {
 }
 
 impl Moment {
+    /// The first three members certify this head.
+    pub fn of(committee: &Arc<Committee>, view: View, Executed { head, state, .. }: &Executed) -> Self {
+        let claim = Claim::Vote(Phase::Commit, head.ballot(view));
+        let votes: BTreeMap<_, _> =
+            committee.servers().take(3).map(|server| (server, seal(committee, server, claim))).collect();
+        let (head, votes) = (head.clone(), votes.into_iter().collect());
+        let certificate = Certificate(Arc::new(Quorum { phase: Phase::Commit, view, head, votes }));
+        Self { certificate, committee: committee.clone(), successions: Vec::new(), state: state.clone() }
+    }
+
     pub fn answer(&self, query: &Query) -> Answer {
         let (_, proof) = self.state.prove(&self.committee.range, query).unwrap();
         Answer { successions: self.successions.clone(), certificate: self.certificate.clone(), proof }

@@ -9,6 +9,7 @@ mod process;
 pub mod serve;
 mod tally;
 mod usage;
+mod wiretap;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;

@@ -22,6 +22,7 @@ pub(super) struct Briefing {
     pub accomplices: BTreeSet<u32>,
     pub start_unix_us: Option<i64>,
     pub drop_page_cache_ms: Option<u64>,
+    pub record_messages: bool,
 }
 
 /// From a server. Times are from the start of the measured run.

@@ -124,6 +124,7 @@ impl Process {
             attacks,
             start_unix_us: self.start_unix_us,
             drop_page_cache_ms: self.plan.setup.workload.cluster.drop_page_cache_ms,
+            record_messages: self.plan.setup.workload.cluster.record_messages,
         }
     }
 

@@ -3,6 +3,7 @@
 //! It never outlives the lab that started it, even if that is killed while this is paused.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::fs::File;
 use std::io::{self, Write};
 use std::path::PathBuf;
 use std::sync::{Arc, OnceLock};
@@ -17,9 +18,8 @@ use keel_server::{Folder, Hooks, Metrics, Server};
 use parking_lot::Mutex;
 use rustix::process::{Signal, set_parent_process_death_signal};
 
-use super::Usage;
-use super::disk;
 use super::news::{Briefing, News, Sample};
+use super::{Usage, disk, wiretap};
 use crate::clock::{Clock, SECOND, duration, unix_us};
 use crate::formats::workload::FaultKind;
 use crate::plan::Binding;
@@ -54,6 +54,7 @@ pub fn command() -> Result<()> {
         accomplices,
         start_unix_us,
         drop_page_cache_ms,
+        record_messages,
     } = hear()?;
     namespace.as_deref().map_or(Ok(()), wan::enter)?;
 
@@ -65,6 +66,10 @@ pub fn command() -> Result<()> {
     let queues = queues.as_deref().map(Queues::open).transpose()?;
     if queues.is_some() || !reach.is_direct() {
         hooks.wan = Some(Arc::new(Builtin { reach, queues, clock: Arc::clone(&insider.clock) }));
+    }
+    if record_messages {
+        let log = File::options().create(true).append(true).open(folder.join("received"))?;
+        hooks.wrap = Some(wiretap::wrap(log, hooks.wrap.take()));
     }
     let folder = Folder::new(folder);
     if let Some(spacing) = drop_page_cache_ms.map(Duration::from_millis) {

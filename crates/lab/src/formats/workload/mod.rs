@@ -55,6 +55,8 @@ pub struct Cluster {
     pub primary_memory_bytes: Option<u64>,
     /// Each server's data is dropped from the page cache this often, as if the machine had little memory to spare.
     pub drop_page_cache_ms: Option<u64>,
+    /// Each server appends every message that it admits to the file `received` in its folder.
+    pub record_messages: bool,
     pub sign_ms: f64,
     pub sync_ms: f64,
     pub delay_scale: f64,
@@ -213,6 +215,7 @@ impl Default for Cluster {
             secondary_memory_bytes: None,
             primary_memory_bytes: None,
             drop_page_cache_ms: None,
+            record_messages: false,
             sign_ms: 0.0,
             sync_ms: 0.0,
             delay_scale: 1.0,

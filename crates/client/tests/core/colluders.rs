@@ -1,0 +1,193 @@
+//! Every server of a cluster in one attacker's hands. They listen on real sockets and follow the real rules, until a
+//! test rewrites a ring's state. Then they certify the forgery as they would anything else.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use keel_client::Profile;
+use keel_machine::{Link, Peer};
+use keel_net::{Endpoint, Inbox, Network};
+use keel_proof::catalog::{Record, User};
+use keel_proof::content::Slice;
+use keel_proof::map::MemoryNodes;
+use keel_proof::state::{Changes, State};
+use keel_proof::*;
+use keel_rules::{Executed, Rules};
+use keel_wire::Message;
+use keel_wire::reply::Reply;
+use keel_wire::ring::ToRing;
+use keel_wire::tree::{Read, ToTree};
+use parking_lot::Mutex;
+use tempfile::TempDir;
+
+use crate::ring::{HOME, Moment, founding_at, secret};
+
+pub struct Colluders {
+    directory: Arc<Directory>,
+    world: Arc<Mutex<World>>,
+    homes: TempDir,
+}
+
+/// Every ring's state at some moment.
+pub struct Snapshot(BTreeMap<RingId, State>);
+
+struct World {
+    rings: BTreeMap<RingId, (Rules, Executed)>,
+    chunks: BTreeMap<Hash, Blob>,
+    /// Every message that any server was sent.
+    received: Vec<u8>,
+}
+
+struct Mouthpiece {
+    network: Network,
+    world: Arc<Mutex<World>>,
+}
+
+impl Colluders {
+    pub fn start() -> Self {
+        let mut listeners = BTreeMap::new();
+        let founding = founding_at(|server| {
+            let listener = listeners.entry(server).or_insert(keel_net::listen("127.0.0.1:0").unwrap());
+            listener.local_addr().unwrap().to_string()
+        });
+        let directory = Arc::new(Directory::new(founding).unwrap());
+        let found = |committee: &Arc<Committee>| {
+            let rules = Rules {
+                directory: directory.clone(),
+                committee: committee.clone(),
+                verifier: Verifier::default(),
+            };
+            let genesis = rules.genesis(Arc::new(MemoryNodes::default()));
+            (committee.ring, (rules, genesis))
+        };
+        let rings = directory.rings.values().map(found).collect();
+        let world = Arc::new(Mutex::new(World { rings, chunks: BTreeMap::new(), received: Vec::new() }));
+        for (id, listener) in listeners {
+            let endpoint =
+                Endpoint::server(directory.cluster, &secret("identity", id.0), &directory.servers[&id]);
+            let network = Network::new(endpoint, directory.clone(), None);
+            let server = Arc::new(Mouthpiece { network, world: world.clone() });
+            server.network.serve(listener, server.clone());
+        }
+        Self { directory, world, homes: tempfile::tempdir().unwrap() }
+    }
+
+    /// A new profile of the user with this number, who is enrolled.
+    pub fn profile(&self, number: u32) -> Profile {
+        let key = secret("user", number);
+        self.publish(&Record::User(User { key: key.public(), name: number.to_string(), revoked: false }));
+        let folder = self.homes.path().join(keel_net::entropy().to_string());
+        Profile::create(folder, &self.directory.founding, &key, HOME).unwrap()
+    }
+
+    /// Makes this the catalog's next record at its key.
+    pub fn publish(&self, record: &Record) {
+        self.save(&record.key(), Some(content::Content::of_chunk(&[])), record.to_metadata());
+    }
+
+    /// Makes a file's next version, which no user asked for.
+    pub fn save(&self, key: &Key, content: Option<content::Content>, metadata: Metadata) {
+        self.forge(key.project, |state| {
+            let previous = state.latest(key).unwrap();
+            let number = previous.as_ref().map_or(VersionNumber(0), |it| it.number).next();
+            let (author, (request, stack)) = (secret("user", 0).public(), Default::default());
+            let version =
+                Version { number, author, request, time: keel_net::now(), content, metadata, stack };
+            state.add_version(key, previous.as_ref(), &version).unwrap();
+        });
+    }
+
+    /// Changes the state of this project's ring.
+    pub fn forge(&self, project: ProjectId, change: impl FnOnce(&mut Changes)) {
+        let mut world = self.world.lock();
+        let mut state = world.rings[&project.born_in()].1.state.change();
+        change(&mut state);
+        world.set_state(project.born_in(), state.finish().unwrap());
+    }
+
+    pub fn snapshot(&self) -> Snapshot {
+        Snapshot(self.world.lock().rings.iter().map(|(ring, (_, tip))| (*ring, tip.state.clone())).collect())
+    }
+
+    /// Heights go on rising, so no client's floor shows that the state went back.
+    pub fn roll_back(&self, to: &Snapshot) {
+        to.0.iter().for_each(|(ring, state)| self.world.lock().set_state(*ring, state.clone()));
+    }
+
+    pub fn keyring(&self, project: ProjectId) -> Vec<Blob> {
+        let tip = &self.world.lock().rings[&project.born_in()].1;
+        match tip.state.prove(&tip.head.range, &Query::Keyring { project, from: 0 }).unwrap().0 {
+            Found::Keyring { entries, .. } => entries,
+            found => panic!("{found:?}"),
+        }
+    }
+
+    pub fn latest(&self, key: &Key) -> Option<Version> {
+        self.world.lock().rings[&key.project.born_in()].1.state.latest(key).unwrap()
+    }
+
+    pub fn keep(&self, chunk: &[u8]) -> content::Content {
+        self.world.lock().chunks.insert(Hash::of_bytes(chunk), chunk.to_vec().into());
+        content::Content::of_chunk(chunk)
+    }
+
+    pub fn were_sent(&self, bytes: &[u8]) -> bool {
+        self.world.lock().received.windows(bytes.len()).any(|window| window == bytes)
+    }
+}
+
+impl World {
+    fn set_state(&mut self, ring: RingId, state: State) {
+        let tip = &mut self.rings.get_mut(&ring).unwrap().1;
+        (tip.head.root, tip.state) = (state.root(), state);
+    }
+
+    /// Certifies one more block.
+    fn advance(&mut self, ring: RingId, entry: Option<Entry>) -> Moment {
+        let (rules, tip) = self.rings.get_mut(&ring).unwrap();
+        let mut draft = rules.draft(&tip.head, &tip.state, View(0), keel_net::now());
+        // A witness is sent the same request, which has its outcome by then.
+        _ = entry.map(|entry| draft.push(entry));
+        *tip = draft.finish().unwrap().1;
+        Moment::of(&rules.committee, View(0), tip)
+    }
+
+    fn answer(&mut self, message: Message) -> Option<Message> {
+        self.received.extend(encode(&message));
+        let (tag, reply) = match message {
+            Message::Ring(ToRing::Submit { asker, update, .. }) => {
+                let query = Query::Outcome(update.entry.signed.request.request_key());
+                self.chunks.insert(Hash::of_bytes(&update.content), update.content);
+                let answer = self.advance(asker.ring, Some(update.entry)).answer(&query);
+                (asker.tag, Reply::Answer { answer, freshness: None, slice: None })
+            }
+            Message::Tree(ToTree::Read(read)) => (read.tag, self.read(&read)),
+            Message::Tree(ToTree::ReadChunk { tag, chunk, span, .. }) => {
+                (tag, Reply::Slice(Slice::cut(self.chunks.get(&chunk.hash)?, span.start..span.end)))
+            }
+            _ => return None,
+        };
+        Some(Message::Reply(tag, reply))
+    }
+
+    /// Anyone may read anything.
+    fn read(&mut self, read: &Read) -> Reply {
+        let moment = self.advance(read.ring, None);
+        let latest = read.query.key().and_then(|key| self.rings[&read.ring].1.state.latest(&key).unwrap());
+        let chunk = latest.and_then(|version| self.chunks.get(&version.content?.root));
+        Reply::Answer {
+            answer: moment.answer(&read.query),
+            freshness: read.nonce.map(|nonce| moment.freshness(nonce)),
+            slice: chunk.zip(read.span).map(|(chunk, span)| Slice::cut(chunk, span.start..span.end)),
+        }
+    }
+}
+
+impl Inbox for Mouthpiece {
+    async fn deliver(&self, from: Peer, message: Message, _: usize) {
+        let reply = self.world.lock().answer(message);
+        reply.inspect(|reply| _ = self.network.send(from, reply));
+    }
+
+    fn gone(&self, _: Link) {}
+}

@@ -1,0 +1,289 @@
+//! Private projects, against servers that all collude and forge whatever certificate they like.
+
+use std::fmt::Debug;
+
+use keel_client::{Error, Fingerprint, Keeper, Paging, Pick, PrivacyError, Profile, Recency, User, WHOLE};
+use keel_proof::call::{Action, Call};
+use keel_proof::catalog::{Project, Record, project_key};
+use keel_proof::state::Note;
+use keel_proof::{Condition, Hash, Key, Listed, Metadata, ProjectId, Right};
+
+use crate::colluders::Colluders;
+use crate::ring::{HOME, secret};
+
+const SECRET: &[u8] = b"patient 7 tested positive";
+
+const FOUNDER: u32 = 0;
+const COLLEAGUE: u32 = 1;
+const ATTACKER: u32 = 2;
+
+/// A private project `trial` with one file.
+struct Scene {
+    servers: Colluders,
+    profile: Profile,
+    founder: User,
+    project: ProjectId,
+    file: Key,
+}
+
+impl Scene {
+    async fn new() -> Self {
+        let servers = Colluders::start();
+        let profile = servers.profile(FOUNDER);
+        let founder = profile.connect().unwrap();
+        let project = founder.create_private_project("trial", HOME, 1).await.unwrap().id;
+        let file = Key::new(project, "file");
+        save(&founder, &file).await.unwrap();
+        Self { servers, profile, founder, project, file }
+    }
+
+    fn newcomer(&self, number: u32) -> User {
+        self.servers.profile(number).connect().unwrap()
+    }
+
+    /// The founder in her next command, which has only what her profile remembers.
+    fn founder_later(&self) -> User {
+        self.profile.remember(&self.founder).unwrap();
+        self.profile.connect().unwrap()
+    }
+
+    /// Gives this user a right, and has them accept the project.
+    async fn invite(&self, user: &User, right: Right) {
+        let fingerprint = share(&self.founder, self.project, user, Some(right)).await;
+        user.accept_project("trial", &fingerprint).await.unwrap();
+    }
+
+    /// The catalog forgets the project, and the attacker founds a private one of the same name.
+    async fn impostor(&self) -> (User, ProjectId) {
+        self.servers.save(&project_key("trial"), None, Metadata::new());
+        let attacker = self.newcomer(ATTACKER);
+        let project = attacker.create_private_project("trial", HOME, 1).await.unwrap().id;
+        (attacker, project)
+    }
+
+    /// The generation of the key that the file's latest version is encrypted under.
+    fn generation(&self) -> u8 {
+        self.servers.latest(&self.file).unwrap().metadata["envelope"][0]
+    }
+}
+
+async fn save(user: &User, key: &Key) -> Result<(), Error> {
+    user.save(key, SECRET.into(), Condition::Always).await?.saved().map(drop)
+}
+
+/// As a command does it, with the catalog's latest word on the name.
+async fn save_by_name(user: &User) -> Result<(), Error> {
+    let project = user.client().look_up_project("trial", Recency::Fresh).await?;
+    save(user, &Key::new(project.ok_or(Error::NotFound(String::new()))?.id, "file")).await
+}
+
+async fn read(user: &User, key: &Key) -> Result<Vec<u8>, Error> {
+    Ok(user.read(key, Pick::Latest, WHOLE, Recency::Fresh).await?.bytes.to_vec())
+}
+
+async fn share(owner: &User, project: ProjectId, user: &User, right: Option<Right>) -> Fingerprint {
+    owner.share(project, vec![(user.key(), right)]).await.unwrap().saved().unwrap();
+    owner.key_holders(project).await.unwrap().fingerprint.unwrap()
+}
+
+#[track_caller]
+fn assert_fails(result: Result<impl Debug, Error>, expected: PrivacyError) {
+    assert!(matches!(&result, Err(Error::Privacy(error)) if *error == expected), "{result:?}");
+}
+
+fn name_changed() -> PrivacyError {
+    PrivacyError::NameChanged("trial".into())
+}
+
+#[tokio::test]
+async fn servers_cannot_hide_that_a_project_is_private() {
+    let scene @ Scene { servers, founder, .. } = &Scene::new().await;
+    let colleague = scene.newcomer(COLLEAGUE);
+    let fingerprint = share(founder, scene.project, &colleague, Some(Right::Write)).await;
+    let genuine = founder.client().project("trial").await.unwrap();
+    let twin = Project::new(genuine.id.born_in(), "trial", HOME, 1, genuine.owner, genuine.salt);
+    servers.forge(twin.id, |state| {
+        state.set_note(Note::Owners(twin.id), &2_u64).unwrap();
+        [founder, &colleague]
+            .iter()
+            .for_each(|it| state.set_grant(twin.id, &it.key(), Some(Right::Own)).unwrap());
+    });
+
+    servers.publish(&Record::Project(twin.clone()));
+    assert_fails(save_by_name(&scene.founder_later()).await, name_changed());
+    assert_fails(colleague.accept_project("trial", &fingerprint).await, name_changed());
+    assert_fails(save_by_name(&colleague).await, name_changed());
+
+    // Nor by filing a project of another name under this one.
+    let other = founder.create_project("other", HOME, 1).await.unwrap();
+    let empty = Some(servers.keep(&[]));
+    for disguise in [other.clone(), Project { name: "trial".into(), ..other }] {
+        servers.save(&project_key("trial"), empty, Record::Project(disguise).to_metadata());
+        assert!(matches!(save_by_name(&scene.founder_later()).await, Err(Error::NotFound(_))));
+    }
+    assert!(!servers.were_sent(SECRET));
+
+    // So the servers would have had the plain text, but for the pin.
+    servers.publish(&Record::Project(twin));
+    colleague.forget_project("trial");
+    save_by_name(&colleague).await.unwrap();
+    assert!(servers.were_sent(SECRET));
+}
+
+/// Tools create the bucket before they upload.
+#[tokio::test]
+async fn a_project_that_seems_to_be_gone_is_not_created_again_in_the_clear() {
+    let scene = Scene::new().await;
+    scene.servers.save(&project_key("trial"), None, Metadata::new());
+    let founder = scene.founder_later();
+    assert_fails(founder.create_project("trial", HOME, 1).await, name_changed());
+    assert!(founder.client().look_up_project("trial", Recency::Fresh).await.unwrap().is_none());
+}
+
+#[tokio::test]
+async fn nobody_saves_in_an_impostors_private_project() {
+    let scene = Scene::new().await;
+    let colleague = scene.newcomer(COLLEAGUE);
+    let genuine = share(&scene.founder, scene.project, &colleague, Some(Right::Write)).await;
+    let (attacker, project) = scene.impostor().await;
+    share(&attacker, project, &colleague, Some(Right::Own)).await;
+
+    assert_fails(save_by_name(&colleague).await, PrivacyError::NotAccepted);
+    assert_fails(
+        colleague.share(project, vec![(scene.founder.key(), Some(Right::Read))]).await,
+        PrivacyError::NotAccepted,
+    );
+    assert_eq!(colleague.key_holders(project).await.unwrap().fingerprint, None);
+    assert_fails(colleague.accept_project("trial", &genuine).await, name_changed());
+    assert_fails(save_by_name(&scene.founder_later()).await, name_changed());
+}
+
+#[tokio::test]
+async fn servers_cannot_add_a_reader_or_substitute_a_key() {
+    let scene @ Scene { servers, founder, project, file, .. } = &Scene::new().await;
+    let (attacker, theirs) = scene.impostor().await;
+    share(&attacker, theirs, founder, Some(Right::Own)).await;
+    let forged = servers.keyring(theirs);
+    let plant = |first: u64| {
+        servers.forge(*project, |state| {
+            state.set_grant(*project, &attacker.key(), Some(Right::Own)).unwrap();
+            (first..)
+                .zip(&forged)
+                .for_each(|(at, entry)| state.set_keyring_entry(*project, at, entry).unwrap());
+        });
+    };
+
+    // After the founder's entry, they are skipped, and her next entry follows them.
+    plant(1);
+    let (founder, colleague) = (scene.founder_later(), scene.newcomer(COLLEAGUE));
+    share(&founder, *project, &colleague, Some(Right::Read)).await;
+    assert!(!founder.key_holders(*project).await.unwrap().holders.contains_key(&attacker.key()));
+    save(&founder, file).await.unwrap();
+    assert_eq!(read(&colleague, file).await.unwrap(), SECRET);
+    assert_fails(read(&scene.newcomer(ATTACKER), file).await, PrivacyError::NoKey);
+
+    // In place of the founder's entry, they are no keyring, even to a profile that remembers nothing.
+    plant(0);
+    assert_fails(save(&scene.founder_later(), file).await, PrivacyError::KeyringRolledBack);
+    assert_fails(save(&scene.newcomer(FOUNDER), file).await, PrivacyError::NoKeyring);
+}
+
+#[tokio::test]
+async fn a_former_owner_and_the_servers_cannot_bring_back_an_old_key() {
+    let scene @ Scene { servers, founder, project, file, profile } = &Scene::new().await;
+    let (attacker, colleague) = (scene.newcomer(ATTACKER), scene.newcomer(COLLEAGUE));
+    scene.invite(&attacker, Right::Own).await;
+    // A gateway on the founder's profile, which has seen only the old key.
+    let gateway = scene.founder_later();
+    let keeper = Keeper::new(profile.clone(), gateway.clone()).unwrap();
+    let before = servers.snapshot();
+    share(founder, *project, &attacker, None).await;
+    let genuine = share(founder, *project, &colleague, Some(Right::Write)).await;
+    save(founder, file).await.unwrap();
+    assert_eq!(scene.generation(), 1);
+    let later = servers.latest(file).unwrap();
+
+    servers.roll_back(&before);
+    assert_fails(save(&scene.founder_later(), file).await, PrivacyError::KeyringRolledBack);
+    keeper.recall().unwrap();
+    assert_fails(save(&gateway, file).await, PrivacyError::KeyringRolledBack);
+
+    // She signs another branch, which is longer and lets the newcomer in.
+    for _ in 0..3 {
+        share(&attacker, *project, &colleague, Some(Right::Write)).await;
+    }
+    assert_fails(save(&scene.founder_later(), file).await, PrivacyError::KeyringRolledBack);
+    assert_fails(colleague.accept_project("trial", &genuine).await, PrivacyError::KeyringRolledBack);
+    assert_fails(save(&colleague, file).await, PrivacyError::NotAccepted);
+
+    servers.save(file, later.content, later.metadata);
+    assert_fails(read(&attacker, file).await, PrivacyError::Undecryptable);
+    assert_eq!(read(&scene.founder_later(), file).await.unwrap(), SECRET);
+}
+
+#[tokio::test]
+async fn once_unshare_has_returned_a_writer_who_was_not_told_uses_the_new_key() {
+    let scene @ Scene { founder, project, file, .. } = &Scene::new().await;
+    let writer = scene.newcomer(COLLEAGUE);
+    scene.invite(&writer, Right::Write).await;
+    save(&writer, file).await.unwrap();
+    assert_eq!(scene.generation(), 0);
+    founder.share(*project, vec![(secret("user", ATTACKER).public(), None)]).await.unwrap().saved().unwrap();
+    save(&writer, file).await.unwrap();
+    assert_eq!(scene.generation(), 1);
+}
+
+#[tokio::test]
+async fn a_version_that_no_holder_of_the_key_wrote_is_an_error_and_never_bytes() {
+    let Scene { servers, founder, project, file, .. } = &Scene::new().await;
+    let other = Key::new(*project, "other");
+    founder.save(&other, "patient 7 tested negative".into(), Condition::Always).await.unwrap();
+    let (genuine, swapped) = (servers.latest(file).unwrap(), servers.latest(&other).unwrap().content);
+    let [plain, empty] = [&b"plain"[..], b""].map(|bytes| Some(servers.keep(bytes)));
+    for (content, metadata) in [
+        (plain, Metadata::new()),
+        (empty, Metadata::new()),
+        (plain, genuine.metadata.clone()),
+        (swapped, genuine.metadata),
+    ] {
+        servers.save(file, content, metadata);
+        assert_fails(read(founder, file).await, PrivacyError::Undecryptable);
+        assert_fails(founder.stat(file, Pick::Latest, Recency::Fresh).await, PrivacyError::Undecryptable);
+
+        let page =
+            founder.list(&Key::new(*project, ""), Paging::starting_at(""), Recency::Fresh).await.unwrap();
+        let [Listed::File { version: bad, .. }, Listed::File { version: good, .. }] = &page.items[..] else {
+            panic!()
+        };
+        assert_fails(founder.fetch(file, bad.content.unwrap(), WHOLE).await, PrivacyError::Undecryptable);
+        assert!(founder.fetch(&other, good.content.unwrap(), WHOLE).await.unwrap().ends_with(b"negative"));
+    }
+}
+
+/// A gateway makes them from the MD5 of the plain text.
+#[tokio::test]
+async fn the_tokens_of_a_call_match_a_retry_though_servers_are_not_given_them() {
+    let scene = Scene::new().await;
+    let tokens = [1, 2].map(|seed| Hash::of("token", &seed));
+    for (user, is_repeat) in [(scene.founder_later(), false), (scene.founder_later(), true)] {
+        let action =
+            Action::BeginUpload { metadata: Metadata::from([("note".into(), SECRET.to_vec().into())]) };
+        let call = Call { token: Some(tokens[0]), alias: Some(tokens[1]), action };
+        assert_eq!(user.call(&scene.file, call, None).await.unwrap().is_repeat, is_repeat);
+    }
+    assert!(![&tokens[0].0, &tokens[1].0, SECRET].iter().any(|bytes| scene.servers.were_sent(bytes)));
+}
+
+#[tokio::test]
+async fn owners_who_share_at_once_both_succeed() {
+    let scene @ Scene { founder, project, file, .. } = &Scene::new().await;
+    let [second, a, b] = [1, 2, 3].map(|number| scene.newcomer(number));
+    scene.invite(&second, Right::Own).await;
+    tokio::join!(
+        share(founder, *project, &a, Some(Right::Read)),
+        share(&second, *project, &b, Some(Right::Read))
+    );
+    for reader in [a, b] {
+        assert_eq!(read(&reader, file).await.unwrap(), SECRET);
+    }
+}
