@@ -5,12 +5,14 @@ import hashlib
 import json
 import secrets
 import zlib
+from pathlib import Path
 
 import pytest
 
 from harness import MIB, Bucket, Cluster, User, noise, refused
 
 PART = 5 * MIB
+FOUR_SITES = Path(__file__).parents[3] / "lab/four-sites.toml"
 
 
 @pytest.fixture
@@ -115,7 +117,7 @@ def test_no_server_stores_or_is_sent_the_plain_text_or_a_hash_of_it(user, tmp_pa
     """The same is done in a project that is not private, to show that the search finds what is there."""
     settings = ["cluster.record_messages=true", "cluster.delay_scale=0", "cluster.secondaries_per_site=1"]
     options = [word for setting in settings for word in ("--set", setting)]
-    lab = Cluster("keel-lab", "up", "--site", "hamburg", "--out", tmp_path / "lab", *options)
+    lab = Cluster("keel-lab", "up", "--topology", FOUR_SITES, "--site", "hamburg", "--out", tmp_path / "lab", *options)
     sought = {}
     try:
         watched = User(lab.environment)
@@ -123,7 +125,7 @@ def test_no_server_stores_or_is_sent_the_plain_text_or_a_hash_of_it(user, tmp_pa
             bodies = [noise(size, 10 * seed + index) for index, size in enumerate([200, 300_000, PART, 900])]
             label, folder = secrets.token_hex(12), tmp_path / project
             folder.mkdir()
-            watched.run("keel", "project", "create", project, "--faults", "1", *flags)
+            watched.run("keel", "project", "create", project, *flags)
             use_every_way_of_saving(watched, project, folder, bodies, label)
             roots = {keel_hash(user, tmp_path, body) for body in [*bodies, label.encode()]}
             joined = md5(md5(bodies[2]) + md5(bodies[3])).hex().encode()
@@ -133,7 +135,8 @@ def test_no_server_stores_or_is_sent_the_plain_text_or_a_hash_of_it(user, tmp_pa
 
     files = [file for file in (tmp_path / "lab/servers").rglob("*") if file.is_file()]
     for is_message_log in (True, False):
-        contents = [file.read_bytes() for file in files if (file.name == "received") == is_message_log]
+        # An index's journal is mostly zeros that were never written.
+        contents = [file.read_bytes().rstrip(b"\0") + bytes(32) for file in files if (file.name == "received") == is_message_log]
 
         def found(needles):
             return {needle for needle in needles if any(needle in content for content in contents)}

@@ -88,16 +88,19 @@ impl User {
         let (mut files, next) = self.latest_versions(prefix, from, recency).await?;
         files.retain(|(_, latest)| latest.time > moment);
         let search = |(path, latest): (String, Version)| async move {
-            let earlier = self.file_at(&Key::new(prefix.project, &path), &latest, moment).await?;
-            Ok::<_, Error>(Change { path, latest, earlier })
+            let key = Key::new(prefix.project, &path);
+            let earlier = self.file_at(&key, &latest, moment).await?;
+            let is_unchanged = match (&earlier, latest.content) {
+                (Earlier::Live(then), Some(now)) if then.metadata == latest.metadata => {
+                    self.have_same_bytes((&key, then.content.unwrap_or(now)), (&key, now)).await?
+                }
+                (earlier, now) => *earlier == Earlier::Absent && now.is_none(),
+            };
+            Ok::<_, Error>((!is_unchanged).then_some(Change { path, latest, earlier }))
         };
-        let mut changes: Vec<Change> =
+        let changes: Vec<_> =
             stream::iter(files).map(search).buffered(HISTORIES_AT_ONCE).try_collect().await?;
-        changes.retain(|Change { latest, earlier, .. }| match earlier {
-            Earlier::Live(then) => (then.content, &then.metadata) != (latest.content, &latest.metadata),
-            Earlier::Absent => latest.content.is_some(),
-            Earlier::Unknown => true,
-        });
+        let changes = changes.into_iter().flatten().collect();
         Ok(ChangesPage { changes, next })
     }
 

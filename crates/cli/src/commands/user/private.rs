@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
-use keel_client::{Error, Fingerprint, KeyHolders, PrivacyError, Recency, Role};
+use keel_client::{Access, Error, Fingerprint, KeyHolders, PrivacyError, Recency, Role};
 use keel_proof::catalog::Project;
 use keel_proof::{ClusterId, Document, ProjectId, PublicKey, Right, SecretKey};
 use serde_json::json;
@@ -164,6 +164,24 @@ pub async fn after_grant(
         line.text += &format!("\n{}", no_recovery_key(name));
     }
     Ok(())
+}
+
+/// For `keel project members`. With a dishonest server's help, such a user can still read everything.
+pub async fn holders_without_a_right(
+    desk: &Desk,
+    project: ProjectId,
+    access: &[Access],
+) -> Result<Vec<Line>> {
+    if !project.is_private() {
+        return Ok(Vec::new());
+    }
+    let mut holders = desk.user.key_holders(project).await?.holders;
+    holders.retain(|user, _| access.iter().all(|access| access.who.key != *user));
+    let line = |user: PublicKey| Line {
+        text: format!("{user}  none   (holds the key until `keel unshare` changes it)"),
+        json: json!({ "user": user.to_string(), "right": null }),
+    };
+    Ok(holders.into_keys().map(line).collect())
 }
 
 /// Adds the keyring to `keel project show`.

@@ -1,6 +1,6 @@
 //! `keel share`, `keel unshare` and `keel project members`
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use keel_client::{Access, Error};
 use keel_proof::{Refusal, Right};
 use serde_json::json;
@@ -78,20 +78,8 @@ async fn grant(desk: &Desk, target: &Target, right: Option<Right>, effect: &str)
     if is_private {
         private::check_target(desk, &project, &target.user, key, right).await?;
     }
-    let outcome = match desk.user.share(project.id, vec![(key, right)]).await {
-        Err(error @ Error::Unfinished(_)) if is_private && right.is_some() => {
-            return Err(error)
-                .context("the key may have been handed over; only `keel unshare` takes it back");
-        }
-        outcome => outcome?,
-    };
-    match outcome.saved() {
-        Err(error @ Error::Refused(Refusal::Invalid)) => {
-            return Err(error)
-                .context("a project must keep an owner, and a key must be sound and not revoked");
-        }
-        result => result?,
-    };
+    let outcome = desk.user.share(project.id, vec![(key, right)]).await.and_then(|it| it.saved().map(|_| it));
+    let outcome = outcome.map_err(|error| explain(error, is_private && right.is_some()))?;
     let json = json!({
         "project": project.name,
         "user": key.to_string(),
@@ -104,6 +92,22 @@ async fn grant(desk: &Desk, target: &Target, right: Option<Right>, effect: &str)
         private::after_grant(desk, &project, right, &mut line).await?;
     }
     desk.show([line])
+}
+
+/// A request that carries a wrapped key gives it to the servers, whatever the ring then decides.
+fn explain(error: Error, carried_the_key: bool) -> anyhow::Error {
+    let was_sent = matches!(error, Error::Unfinished(_) | Error::Expired | Error::Refused(_));
+    let mut error = match error {
+        Error::Refused(Refusal::Invalid) => anyhow::Error::new(error)
+            .context("a project must keep an owner, and a key must be sound and not revoked"),
+        _ => error.into(),
+    };
+    if was_sent && carried_the_key {
+        error = error.context(
+            "a server could still pass that user the project's key, until `keel unshare` changes it",
+        );
+    }
+    error
 }
 
 pub async fn members(desk: &Desk, name: &str) -> Result<()> {
@@ -120,5 +124,7 @@ pub async fn members(desk: &Desk, name: &str) -> Result<()> {
             json: json!({ "user": key, "name": who.name(), "right": right, "revoked": who.is_revoked(), "in_step": in_step }),
         }
     };
-    desk.show(desk.user.access(project, desk.recency).await?.into_iter().map(line))
+    let access = desk.user.access(project, desk.recency).await?;
+    let others = private::holders_without_a_right(desk, project, &access).await?;
+    desk.show(access.into_iter().map(line).chain(others))
 }

@@ -70,7 +70,9 @@ impl User {
     /// keys, so private files of one size may have to be read.
     pub async fn have_same_bytes(&self, a: (&Key, Content), b: (&Key, Content)) -> Result<bool, Error> {
         let is_private = a.0.project.is_private() || b.0.project.is_private();
-        self.require_readable(a.0.project, a.1)?;
+        if [a, b].iter().any(|(key, content)| self.require_readable(key.project, *content).is_err()) {
+            return Ok(false);
+        }
         if a.1 == b.1 || a.1.size != b.1.size || !is_private {
             return Ok(a.1 == b.1);
         }
