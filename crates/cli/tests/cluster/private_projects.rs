@@ -10,6 +10,8 @@ use tokio::io::AsyncWriteExt;
 use crate::harness::{Cluster, PATIENCE};
 use crate::projects::Shell;
 
+const GUIDE: &str = include_str!("../../../../docs/private-projects.md");
+
 const MIB: usize = 1024 * 1024;
 
 fn noise(length: usize) -> Vec<u8> {
@@ -199,7 +201,7 @@ fn a_recovery_key_gets_a_private_project_back_and_the_administrators_cannot() {
     let cluster = Cluster::start();
     let (founder, heir) = (Shell::new(&cluster), Shell::stranger(&cluster));
     let key = heir.profile.key().public();
-    founder.run("project create trial --private --recovery-key trial.recovery");
+    founder.script(GUIDE.split_once("```sh\n").unwrap().1.split_once("```").unwrap().0);
     founder.fails("project recovery-key trial trial.recovery", 2, "exists already");
     founder.run("cp keel://demo/hello.txt keel://trial/");
     founder.run(&format!("admin set-owner trial {key} --yes"));
