@@ -9,6 +9,7 @@ use keel_client::{Error, Pick, Profile, Recency, User, WHOLE};
 use keel_proof::{Condition, Key, ProjectId};
 
 const SMALL_BYTES: usize = 4096;
+const NEARBY_READS_PER_SAVE: usize = 40;
 const LARGE_ROUNDS: usize = 6;
 
 #[tokio::main]
@@ -26,6 +27,11 @@ async fn main() -> Result<(), Error> {
             let (key, bytes) = (Key::new(projects[side], format!("small/{round}")), noise(SMALL_BYTES));
             seconds[0][side].push(timed(user.save(&key, bytes, Condition::Always)).await?);
             seconds[1][side].push(timed(user.read(&key, Pick::Latest, WHOLE, Recency::Fresh)).await?);
+        }
+    }
+    for round in 0..small_rounds * NEARBY_READS_PER_SAVE {
+        for side in [round % 2, 1 - round % 2] {
+            let key = Key::new(projects[side], format!("small/{}", round % small_rounds));
             seconds[2][side]
                 .push(timed(user.read(&key, Pick::Latest, WHOLE, Recency::NEVER_BACKWARD)).await?);
         }
