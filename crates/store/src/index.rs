@@ -142,7 +142,8 @@ impl Index {
     }
 
     pub fn batch(&self) -> Batch<'_> {
-        Batch { index: self, changes: self.database.batch() }
+        // A batch is written out by the next sync, or when the buffer is full, and not by a system call of its own.
+        Batch { index: self, changes: self.database.batch().durability(None) }
     }
 
     /// Makes every committed batch durable.
