@@ -25,6 +25,8 @@ use crate::plan::{Plan, Project};
 use crate::wan::at_site;
 
 const AUDITORS_PER_SITE: usize = 4;
+/// One auditor reads this many neighbouring names, so that a server with a cold disk reads each node about once.
+const NEIGHBOURS: usize = 64;
 const MANY_VERSIONS: usize = 1_000_000;
 
 /// The reads that one auditor has in flight, and the units of content that all of a machine's have.
@@ -57,7 +59,7 @@ pub struct Audited {
 pub async fn run(
     plan: &'static Plan,
     folder: &RunFolder,
-    saved: Vec<Saved>,
+    mut saved: Vec<Saved>,
     clock: Clock,
 ) -> Result<Audited> {
     let (round, history) = folder.new_history("audit")?;
@@ -69,7 +71,9 @@ pub async fn run(
 
     eprintln!("auditing {} versions", saved.len());
     let mut shares = BTreeMap::<(usize, usize), Vec<Saved>>::new();
-    for (index, version) in saved.into_iter().enumerate() {
+    saved.sort_by_cached_key(|version| (version.file.project, version.file.scattered()));
+    for (nth, version) in saved.into_iter().enumerate() {
+        let index = nth / NEIGHBOURS;
         let sites = &sites[version.file.project as usize];
         let site = sites[index / AUDITORS_PER_SITE % sites.len()];
         shares.entry((site, index % AUDITORS_PER_SITE)).or_default().push(version);
