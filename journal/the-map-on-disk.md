@@ -1,7 +1,7 @@
 # The map on disk
 
 **Decided:** the map's nodes are appended to files of their own for each ring, and a collector copies out the files that are mostly dead.
-**Status:** holds. The last section's verdict does not: Keel now prefetches while the disk is cold. **Code:** `store/src/nodes/`.
+**Status:** holds. The last section's verdict does not: Keel now [prefetches while the disk is cold](a-map-larger-than-memory.md). **Code:** `store/src/nodes/`.
 
 The map's nodes were values in fjall, by hash. Each checkpoint wrote its new nodes, and a list of those that it had replaced, to be
 deleted two minutes later. Nobody had tried that past 100,000 files.
