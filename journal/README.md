@@ -48,6 +48,7 @@ Then come the problem, the options, the figures, and our wrong guesses. Those ar
 - [TCP or QUIC](tcp-or-quic.md): we built both, and the tail came from BBR's pauses and from slow start
 - [Who may send a message, and who pays for it](who-pays-for-a-message.md): admission, accounts and floods
 - The cost in CPU of [the servers](the-servers-cpu.md), of [the load](what-the-load-costs.md), and of [both at peak](work-that-fills-the-machine.md)
+- [More saves from each core](more-saves-from-each-core.md): workers, signatures checked in runs, and shared replies
 - [Sharing one machine's cores](sharing-one-machines-cores.md): it was not the disk
 - [Growing the cluster](growing-the-cluster.md): what grew with it after all
 
