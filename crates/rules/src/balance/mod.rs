@@ -5,7 +5,7 @@
 //!
 //! 1. `agreed` reduces the reports to figures that f liars cannot push beyond the honest ones.
 //! 2. `balancer` remembers loads, silences and open decisions, and closes the decisions that have ended.
-//! 3. `plan` replaces dead servers, evens out each site, and splits the rings that are over a limit.
+//! 3. `plan` replaces dead servers, splits the rings that are over a limit, and evens out each site.
 
 mod agreed;
 mod balancer;

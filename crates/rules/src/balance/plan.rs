@@ -31,8 +31,11 @@ const JOINS_AT_ONCE: usize = 2;
 /// A joiner needs this much free space, and twice the size of the rings that it is copying.
 const SPARE_BYTES: u64 = 256 << 20;
 
-/// A decision expires after this many periods, plus the time to copy the ring at [`SLOWEST_COPY`] bytes a second.
-const PATIENCE_PERIODS: u32 = 30;
+/// A split expires after this many periods. A ring that still sheds the other half of its last split cannot obey, and
+/// must not be kept from moving meanwhile.
+const SPLIT_PERIODS: u32 = 5;
+/// A move expires after this many periods, plus the time to copy the ring at [`SLOWEST_COPY`] bytes a second.
+const MOVE_PERIODS: u32 = 30;
 const SLOWEST_COPY: u64 = 1_000_000;
 
 pub(super) struct Plan<'a> {
@@ -63,8 +66,9 @@ impl<'a> Plan<'a> {
 
     pub fn decide(mut self) -> Vec<Decision> {
         self.replace_the_dead();
-        while self.move_one_seat().is_some() {}
+        // A split copies nothing, and leaves smaller rings to move.
         self.split();
+        while self.move_one_seat().is_some() {}
         self.chosen.iter().map(|(ring, reason)| self.decision(*ring, *reason)).collect()
     }
 
@@ -129,17 +133,16 @@ impl<'a> Plan<'a> {
 
     /// The leaver's seat whose weight is nearest to half the gap. Rule B5.
     fn best_to_move(&self, leaver: &Server, joiner: ServerId, gap: u64) -> Option<RingId> {
-        let seats = self.committees.values().filter(|committee| committee.member(leaver.id).is_ok());
-        let weighed = seats.filter_map(|committee| {
-            let place = self.seats[&committee.ring].iter().position(|sitter| sitter.server == leaver.id)?;
-            Some((committee.ring, self.weight(committee.ring, place)))
-        });
-        let weighed = Vec::from_iter(weighed);
-        // A small seat is not worth an epoch while a larger one will soon be free to move.
-        let total = weighed.iter().map(|(_, weight)| *weight).fold(0, u64::saturating_add);
-        let least = total.checked_div(weighed.len() as u64)?.min(gap / 8);
-        let helpful = weighed.into_iter().filter(|(ring, weight)| {
+        let seats = Vec::from_iter(self.seats.iter().filter_map(|(ring, sitters)| {
+            let place = sitters.iter().position(|sitter| sitter.server == leaver.id)?;
+            Some((*ring, self.weight(*ring, place)))
+        }));
+        // A seat that is small beside both the gap and the leaver's other seats is not worth an epoch.
+        let total = seats.iter().map(|(_, weight)| *weight).fold(0, u64::saturating_add);
+        let least = total.checked_div(seats.len() as u64)?.min(gap / 8);
+        let helpful = seats.into_iter().filter(|(ring, weight)| {
             (least..=gap / 4 * 3).contains(weight)
+                && self.committees[ring].member(leaver.id).is_ok()
                 && self.may_move(*ring, leaver.site)
                 && self.may_join(joiner, *ring)
                 && self.is_free_to_copy(joiner)
@@ -277,16 +280,19 @@ impl<'a> Plan<'a> {
     fn decision(&self, ring: RingId, reason: Reason) -> Decision {
         let (committee, load, time) =
             (self.committees[&ring], self.history.rings[&ring].load(), self.situation.now);
-        let expires = time + self.limits.period() * PATIENCE_PERIODS;
+        let after = |periods: u32| time + self.limits.period() * periods;
         let change = match reason {
-            Reason::TooBusy | Reason::TooLarge => {
-                Change::Split(Split { ring, range: committee.range.clone(), at: None, expires })
-            }
+            Reason::TooBusy | Reason::TooLarge => Change::Split(Split {
+                ring,
+                range: committee.range.clone(),
+                at: None,
+                expires: after(SPLIT_PERIODS),
+            }),
             Reason::UnevenLoad | Reason::DeadServer => Change::Seat(Seating {
                 ring,
                 from: committee.servers().collect(),
                 to: self.seats[&ring].clone(),
-                expires: expires + Duration::from_secs(load.bytes / SLOWEST_COPY),
+                expires: after(MOVE_PERIODS) + Duration::from_secs(load.bytes / SLOWEST_COPY),
             }),
         };
         Decision { change, reason, load, time, status: Status::Open }

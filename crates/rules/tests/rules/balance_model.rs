@@ -264,7 +264,8 @@ fn uneven_load_is_evened_out_and_then_nothing_moves() {
                 + led.filter_map(|committee| model.rates.get(&committee.ring)).sum::<u32>()
         });
         let (busiest, even) = (work.into_iter().max().unwrap(), work.iter().sum::<u32>() / 4);
-        assert!(busiest <= even + even / 8, "seed {seed}: {busiest} against {even}");
+        // Seats are never swapped, so a gap can stay that is smaller than any seat of the busiest server.
+        assert!(busiest <= even + even / 5, "seed {seed}: {busiest} against {even}");
         let decided = model.decided.len();
         model.run(30);
         assert_eq!(model.decided[decided..], [], "seed {seed}");
@@ -300,6 +301,8 @@ fn one_hot_ring_spreads_over_every_group_in_minutes() {
     model.rates.insert(model.ring_at(3), 14_000);
     model.run(8);
     assert_eq!(model.directory.servers.keys().map(|server| model.updates_at(*server)).max(), Some(3500));
+    let hot = model.ring_at(3);
+    assert!(model.decided.iter().all(|it| it.change.ring().founded() == hot), "an idle ring has moved");
 }
 
 #[test]
