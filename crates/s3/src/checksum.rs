@@ -82,11 +82,20 @@ impl Algorithm {
     }
 
     fn of_crc(self, crc: u64) -> Checksum {
-        let skipped = if self == Self::Crc64Nvme { 0 } else { 4 };
-        self.of_digest(&crc.to_be_bytes()[skipped..])
+        self.of_digest(&crc.to_be_bytes()[8 - self.digest_bytes()..])
     }
 
-    fn of_digest(self, digest: &[u8]) -> Checksum {
+    /// The length of a digest, in bytes.
+    pub fn digest_bytes(self) -> usize {
+        match self {
+            Self::Crc32 | Self::Crc32c => 4,
+            Self::Crc64Nvme => 8,
+            Self::Sha1 => 20,
+            Self::Sha256 => 32,
+        }
+    }
+
+    pub fn of_digest(self, digest: &[u8]) -> Checksum {
         Checksum { algorithm: self, value: BASE64_STANDARD.encode(digest) }
     }
 }
@@ -119,7 +128,8 @@ impl Checksum {
         Some(algorithm.of_crc(whole))
     }
 
-    fn digest(&self, algorithm: Algorithm) -> Option<Vec<u8>> {
+    /// `None` unless it is of this algorithm.
+    pub fn digest(&self, algorithm: Algorithm) -> Option<Vec<u8>> {
         BASE64_STANDARD.decode(&self.value).ok().filter(|_| self.algorithm == algorithm)
     }
 }

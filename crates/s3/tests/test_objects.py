@@ -90,9 +90,11 @@ def test_keel_and_s3_see_the_same_files(user, bucket):
     bucket.put("from-s3", b"two")
     assert user.run("keel", "cat", f"keel://{bucket.name}/from-s3") == b"two"
     assert bucket.get("from-keel") == b"one"
-    etag = bucket.head_object(Key="from-keel")["ETag"]
+    assert bucket.head_object(Key="from-keel")["ETag"] == md5(b"one")
+    user.run("keel", "cp", "/dev/stdin", f"keel://{bucket.name}/from-a-device", input=b"one")
+    etag = bucket.head_object(Key="from-a-device")["ETag"]
     assert etag.endswith('-1"'), "it must not pass for an MD5"
-    bucket.put("from-keel", b"three", IfMatch=etag)
+    bucket.put("from-a-device", b"three", IfMatch=etag)
 
 
 def test_deleting(bucket):
@@ -242,7 +244,7 @@ def test_what_is_not_supported_says_so(user, bucket):
     assert user.request("PUT", f"/{bucket.name}/a", {"If-Unmodified-Since": "Sat, 01 Jan 2000 00:00:00 GMT"})[0] == 501
     assert bucket.keys() == []
     with refused("NotImplemented"):
-        bucket.delete_object(Key="a", IfMatchSize=1)
+        bucket.abort_multipart_upload(Key="a", UploadId="1", IfMatchInitiatedTime="2000-01-01")
     with refused("NotImplemented"):
         bucket.get_bucket_policy()
 

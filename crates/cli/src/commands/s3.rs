@@ -7,7 +7,7 @@ use std::process::ExitCode;
 use anstream::{eprintln, println};
 use anyhow::Result;
 use keel_client::Profile;
-use keel_s3::{AccessKey, Gateway, REGION, Tls};
+use keel_s3::{AccessKey, Gateway, Tls};
 use serde_json::json;
 
 use super::user::Options;
@@ -68,9 +68,16 @@ pub fn run(args: &Args, options: &Options) -> Result<ExitCode> {
 
 fn what_to_paste(gateway: &Gateway, key: &AccessKey) -> String {
     let exports = gateway.environment(key).map(|(name, value)| format!("export {name}={value}\n")).concat();
+    let rclone = gateway.rclone_options().map(|(name, value)| format!("{name}={value}")).join(" ");
+    let host = gateway.url().split_once("://").map_or("", |(_, host)| host);
+    let s3cmd = format!(
+        "host_base = {host}\\nhost_bucket = {host}\\nuse_https = {}",
+        gateway.url().starts_with("https")
+    );
     format!(
         "{exports}# and, once, for rclone's remote `keel:`\n\
-         rclone config create keel s3 provider=Other endpoint={} region={REGION} env_auth=true",
-        gateway.url()
+         rclone config create keel s3 {rclone}\n\
+         # and for s3cmd\n\
+         export S3CMD_CONFIG=~/.s3cfg-keel; printf '[default]\\n{s3cmd}\\n' > $S3CMD_CONFIG"
     )
 }

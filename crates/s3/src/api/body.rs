@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use base64::prelude::{BASE64_STANDARD, Engine};
 use futures_util::{Stream, StreamExt, TryStreamExt, stream};
-use http::{HeaderMap, StatusCode};
+use http::{Extensions, HeaderMap, StatusCode};
 use keel_client::{Error, Staged};
 use keel_proof::Key;
 use s3s::dto::StreamingBlob;
@@ -25,8 +25,12 @@ pub struct Body<'a> {
     pub bytes: Option<StreamingBlob>,
     pub headers: &'a HeaderMap,
     pub trailers: Option<TrailingHeaders>,
-    pub backlog: Option<Backlog>,
+    pub extensions: Extensions,
 }
+
+/// Marks a request whose length header the gateway made up.
+#[derive(Clone, Copy)]
+pub struct UnknownLength;
 
 pub struct Received {
     pub staged: Staged,
@@ -35,6 +39,11 @@ pub struct Received {
 }
 
 impl Body<'_> {
+    /// The checksum that the client sends, or else the one that S3 adds to an object.
+    pub fn algorithm_or_default(&self) -> Result<Algorithm> {
+        Ok(self.promised()?.unwrap_or(Algorithm::Crc64Nvme))
+    }
+
     /// `wanted` is a checksum to work out even if the client sends none.
     pub async fn stage(
         mut self,
@@ -49,13 +58,14 @@ impl Body<'_> {
         let mut hasher = Hasher::new(promised.or(wanted));
         let bytes = patiently(self.bytes.take()).inspect_ok(|bytes| {
             hasher.update(bytes);
-            self.backlog.iter().for_each(Backlog::clear);
+            self.extensions.get().into_iter().for_each(Backlog::clear);
         });
         let staged = bucket.user.stage(key, StreamReader::new(Box::pin(bytes))).await.map_err(blame)?;
         let (md5, checksum) = hasher.finish();
 
         // s3s takes a chunked body that stops between two chunks for a whole one.
         let length = self.text("x-amz-decoded-content-length").or(self.text("content-length"));
+        let length = length.filter(|_| self.extensions.get::<UnknownLength>().is_none());
         if length.is_some_and(|length| length.parse() != Ok(staged.content.size)) {
             fail!(IncompleteBody, "the body is not as long as the request says");
         }

@@ -14,15 +14,19 @@ use crate::failure::{Result, fail};
 
 const LOOKUPS_AT_ONCE: usize = 256;
 
+const RESERVED_STARTS: [&str; 3] = ["xn--", "sthree-", "amzn-s3-demo-"];
+const RESERVED_ENDS: [&str; 5] = ["-s3alias", "--ol-s3", ".mrap", "--x-s3", "--table-s3"];
+
 /// The projects that this user may read. Only a project's ring knows who may, so each is asked.
 pub async fn list_buckets(
     account: &Account,
     request: S3Request<ListBucketsInput>,
 ) -> Reply<ListBucketsOutput> {
-    let ListBucketsInput { prefix, continuation_token, max_buckets, .. } = request.input;
+    let ListBucketsInput { prefix, continuation_token, max_buckets, bucket_region } = request.input;
     let mut projects = account.user.client().projects(account.recency).await?;
     projects.retain(|project| project.name.starts_with(prefix.as_deref().unwrap_or_default()));
     projects.retain(|project| continuation_token.as_ref().is_none_or(|after| project.name > *after));
+    projects.retain(|project| bucket_region.is_none() || bucket_region == home_of(account, project));
     let most = max_buckets.map_or(usize::MAX, |most| most.max(1) as usize);
 
     let mut described =
@@ -54,7 +58,28 @@ async fn describe(account: &Account, project: Project) -> Result<Option<Bucket>>
 
 /// A bucket's location is the name of its project's home site.
 fn home_of(account: &Account, project: &Project) -> Option<String> {
-    Some(account.user.client().directory().sites.get(&project.home)?.name.clone())
+    account.user.client().directory().sites.get(&project.home).map(|site| region_of(&site.name))
+}
+
+/// Tools sign for the region that they are told, and a region has only small letters, digits and dashes.
+fn region_of(site: &str) -> String {
+    site.to_ascii_lowercase().replace(|letter: char| !letter.is_ascii_alphanumeric(), "-")
+}
+
+/// S3's rules, which are stricter than Keel's. A bucket with such a name can be copied to S3 and back.
+fn check_new_name(name: &str) -> Result<()> {
+    if !s3s::path::check_bucket_name(name) {
+        fail!(
+            InvalidBucketName,
+            "a bucket's name has 3 to 63 of a-z, 0-9, '.' and '-', starts and ends with a letter or digit, has no \
+             two dots in a row, and is no IP address"
+        );
+    }
+    let starts = RESERVED_STARTS.iter().filter(|start| name.starts_with(*start));
+    match starts.chain(RESERVED_ENDS.iter().filter(|end| name.ends_with(*end))).next() {
+        Some(reserved) => fail!(InvalidBucketName, "S3 reserves the names that have {reserved} there"),
+        None => Ok(()),
+    }
 }
 
 /// Only a member of the project is told.
@@ -80,10 +105,14 @@ pub async fn create_bucket(
             // Its creation was cut short.
             None => {}
         }
+    } else {
+        check_new_name(&name)?;
     }
     let directory = client.directory();
     let location = wishes.and_then(|wishes| wishes.location_constraint);
-    let home = location.and_then(|location| directory.site_named(location.as_str())).unwrap_or(client.site());
+    let region = location.map(|location| region_of(location.as_str()));
+    let site = directory.sites.values().find(|site| Some(region_of(&site.name)) == region);
+    let home = site.map_or(client.site(), |site| site.id);
     // A creation that was cut short keeps its home, which another gateway may have chosen.
     let (home, faults) = claimed.map_or((home, directory.usual_faults(home)), |it| (it.home, it.faults));
     match user.create_project(&name, home, faults).await {

@@ -6,7 +6,7 @@ use http::HeaderMap;
 use keel_client::Error;
 use s3s::dto::{CopyObjectInput, CopyObjectOutput, CopyObjectResult, CopyPartResult, CopySource};
 use s3s::dto::{MetadataDirective, UploadPartCopyInput, UploadPartCopyOutput};
-use s3s::{S3Request, S3Response};
+use s3s::{S3ErrorCode, S3Request, S3Response};
 use tokio_util::io::InspectWriter;
 
 use super::get::{Found, find};
@@ -36,6 +36,7 @@ pub async fn copy_object(account: &Account, request: S3Request<CopyObjectInput>)
     let result = CopyObjectResult {
         e_tag: labels.saved_etag().and_then(show::etag),
         last_modified: show::time(written.time),
+        checksum_type: show::checksum_type(labels.checksum().as_ref()),
         ..Default::default()
     };
     Ok(S3Response::new(CopyObjectOutput {
@@ -119,7 +120,12 @@ async fn source(account: &Account, source: &CopySource, headers: &HeaderMap) -> 
     let CopySource::Bucket { bucket, key, version_id } = source else {
         fail!(NotImplemented, "access points are not supported");
     };
-    let found = find(account.bucket(bucket).await?, key, version_id.as_deref(), None).await?;
+    let found = match find(account.bucket(bucket).await?, key, version_id.as_deref(), None).await {
+        Err(failure) if *failure.0.code() == S3ErrorCode::MethodNotAllowed => {
+            fail!(InvalidRequest, "the source is a delete marker")
+        }
+        found => found?,
+    };
     if Conditions::of(headers, "x-amz-copy-source-")?.judge(&found.etag(), found.object.time)
         != Verdict::Holds
     {

@@ -23,7 +23,9 @@ pub async fn delete_object(
     request: S3Request<DeleteObjectInput>,
 ) -> Reply<DeleteObjectOutput> {
     let S3Request { input, headers, .. } = request;
-    let (bucket, conditions) = (account.bucket(&input.bucket).await?, Conditions::of(&headers, "")?);
+    let modified_at = input.if_match_last_modified_time.map(show::date_of);
+    let conditions = Conditions::of_delete_request(&headers, input.if_match_size, modified_at)?;
+    let bucket = account.bucket(&input.bucket).await?;
     let deleted = delete(bucket, &input.key, input.version_id, &conditions, &headers).await?;
     let version_id = deleted.version_id.or(deleted.delete_marker_version_id);
     Ok(S3Response::new(DeleteObjectOutput {
@@ -70,18 +72,9 @@ async fn delete_in_turn(
 ) -> Vec<Result<DeletedObject, Error>> {
     let mut results = Vec::new();
     for ObjectIdentifier { key, version_id, e_tag, last_modified_time, size } in objects {
-        let result = if last_modified_time.is_some() || size.is_some() {
-            Err(s3s::s3_error!(NotImplemented, "a delete can be conditioned on the ETag alone").into())
-        } else {
-            delete(
-                bucket,
-                &key,
-                version_id.clone(),
-                &Conditions::matching(e_tag.map(ETag::into_value)),
-                headers,
-            )
-            .await
-        };
+        let conditions =
+            Conditions::of_delete(e_tag.map(ETag::into_value), size, last_modified_time.map(show::date_of));
+        let result = delete(bucket, &key, version_id.clone(), &conditions, headers).await;
         results.push(result.map_err(|failure| Error {
             code: Some(failure.0.code().as_str().to_owned()),
             message: failure.0.message().map(str::to_owned),
@@ -114,10 +107,7 @@ async fn delete(
             }
         }
         match id {
-            Some(_) if !conditions.is_none() => {
-                fail!(NotImplemented, "deleting one version takes no condition")
-            }
-            Some(id) => bucket.erase(&key, id, attempt).await,
+            Some(id) => bucket.erase(&key, id, conditions, attempt).await,
             None => bucket.write(&key, Change::Delete, conditions, attempt).await,
         }
     };

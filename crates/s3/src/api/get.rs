@@ -3,16 +3,17 @@
 use std::ops;
 
 use bytes::Bytes;
-use http::header::{CONTENT_RANGE, CONTENT_TYPE, ETAG, LAST_MODIFIED};
-use http::{HeaderMap, HeaderName, HeaderValue};
+use http::header::{CACHE_CONTROL, CONTENT_RANGE, CONTENT_TYPE, ETAG, EXPIRES, LAST_MODIFIED};
+use http::{HeaderMap, HeaderName, HeaderValue, StatusCode};
 use keel_client::{Pick, WHOLE};
 use keel_proof::content::{CHUNK_BYTES, Content};
-use keel_proof::{Key, Versioning};
+use keel_proof::{Key, Time, Versioning};
 use s3s::dto::{GetObjectInput, GetObjectOutput, GetObjectTaggingInput, GetObjectTaggingOutput};
 use s3s::dto::{HeadObjectInput, HeadObjectOutput, Range, StreamingBlob};
 use s3s::{S3Error, S3Request, S3Response, s3_error};
 use tokio_util::io::ReaderStream;
 
+use super::multipart::part_number;
 use super::{Reply, show};
 use crate::bucket::{Account, Bucket, Conditions, Object, STANDARD_HEADERS, Verdict, VersionId};
 use crate::failure::{Failure, Result, fail};
@@ -108,10 +109,16 @@ pub async fn find(
     };
     let object = object.ok_or_else(missing)?;
     let Some(content) = object.content else {
-        let error =
-            if id.is_some() { s3_error!(MethodNotAllowed, "that is a delete marker") } else { missing() };
-        let headers = [("x-amz-delete-marker", "true".into()), ("x-amz-version-id", object.id.to_string())];
-        return Err(with_headers(error, header_map(headers)));
+        let mut headers =
+            vec![("x-amz-delete-marker", "true".into()), ("x-amz-version-id", object.id.to_string())];
+        if id.is_none() {
+            return Err(with_headers(missing(), header_map(headers)));
+        }
+        headers.extend([("last-modified", http_date(object.time)), ("allow", "DELETE".into())]);
+        return Err(with_headers(
+            s3_error!(MethodNotAllowed, "that is a delete marker"),
+            header_map(headers),
+        ));
     };
     let id = is_versioned.then_some(object.id);
     Ok(Found { key, object, content, id, bytes })
@@ -121,35 +128,49 @@ impl Found {
     pub fn etag(&self) -> String {
         self.object.labels.etag(self.content)
     }
+
+    /// Gives the headers that a full reply and a "304 Not Modified" both have.
+    pub fn check_conditions(&self, request: &HeaderMap) -> Result<HeaderMap> {
+        let (etag, time) = (self.etag(), self.object.time);
+        let mut headers = header_map([(ETAG, format!("\"{etag}\"")), (LAST_MODIFIED, http_date(time))]);
+        headers.extend(header_map(self.id.map(|id| ("x-amz-version-id", id.to_string()))));
+        headers
+            .extend(self.object.labels.headers().filter(|(name, _)| [CACHE_CONTROL, EXPIRES].contains(name)));
+        match Conditions::of(request, "")?.judge(&etag, time) {
+            Verdict::Fails => fail!(PreconditionFailed, "the object is not as the condition requires"),
+            Verdict::NotModified => Err(with_headers(s3_error!(NotModified), headers)),
+            Verdict::Holds => Ok(headers),
+        }
+    }
 }
 
 impl Wish<'_> {
     /// The bytes to send, and the reply's headers.
     fn grant(&self, found: &Found) -> Result<(ops::Range<u64>, HeaderMap)> {
-        let (Found { object, content, .. }, etag) = (found, found.etag());
-        let modified = httpdate::fmt_http_date(show::system_time(object.time));
-        let mut headers = header_map([(ETAG, format!("\"{etag}\"")), (LAST_MODIFIED, modified)]);
-        match Conditions::of(self.headers, "")?.judge(&etag, object.time) {
-            Verdict::Fails => fail!(PreconditionFailed, "the object is not as the condition requires"),
-            Verdict::NotModified => return Err(with_headers(s3_error!(NotModified), headers)),
-            Verdict::Holds => {}
-        }
+        let (Found { object, content, .. }, mut headers) = (found, found.check_conditions(self.headers)?);
         let mut more = vec![("accept-ranges", "bytes".to_owned())];
         let range = self.range(found, &mut more)?;
         if let Some(ops::Range { start, end }) = range {
             more.push(("content-range", format!("bytes {start}-{}/{}", end - 1, content.size)));
-        } else if let Some(checksum) = object.labels.checksum()
+        }
+        // SDKs compare a checksum with the bytes that they get, so a range has none.
+        let checksum = match (self.part, range.is_some()) {
+            (Some(number), _) if object.labels.is_multipart() => {
+                object.labels.part_checksum(number as usize - 1)
+            }
+            (None, true) => None,
+            _ => object.labels.checksum(),
+        };
+        if let Some((checksum, whole)) = checksum.zip(object.labels.checksum())
             && self.headers.contains_key("x-amz-checksum-mode")
         {
-            // Never with a range: SDKs would compare it with the bytes that they get.
             more.extend([
-                ("x-amz-checksum-type", checksum.kind().into()),
+                ("x-amz-checksum-type", whole.kind().into()),
                 (checksum.algorithm.header(), checksum.value),
             ]);
         }
         let range = range.unwrap_or(0..content.size);
         more.push(("content-length", (range.end - range.start).to_string()));
-        more.extend(found.id.map(|id| ("x-amz-version-id", id.to_string())));
 
         headers.insert(CONTENT_TYPE, HeaderValue::from_static("binary/octet-stream"));
         headers.extend(HeaderMap::from_iter(object.labels.headers()));
@@ -171,9 +192,14 @@ impl Wish<'_> {
                 else {
                     fail!(NotImplemented, "this object's parts are too uneven to be read by number");
                 };
-                let Some(through) = usize::try_from(number).ok().and_then(|n| sizes.get(..n)?.split_last())
+                let Some(through) = sizes.get(..part_number(number)?.into()).and_then(<[_]>::split_last)
                 else {
-                    fail!(InvalidPart, "the object has no such part");
+                    let message = format!("the object has {} parts", sizes.len());
+                    return Err(Failure::custom(
+                        "InvalidPartNumber",
+                        StatusCode::RANGE_NOT_SATISFIABLE,
+                        message,
+                    ));
                 };
                 headers
                     .extend(labels.is_multipart().then(|| ("x-amz-mp-parts-count", sizes.len().to_string())));
@@ -198,6 +224,10 @@ impl Wish<'_> {
             Some((*STANDARD_HEADERS.iter().find(|header| **header == name)?, value.into_owned()))
         })
     }
+}
+
+fn http_date(time: Time) -> String {
+    httpdate::fmt_http_date(show::system_time(time))
 }
 
 fn whole(bytes: Bytes) -> StreamingBlob {

@@ -110,12 +110,16 @@ impl Ask<'_> {
                     path
                 }
                 Listed::File { path, version } => {
+                    let (time, labels) = (version.original_time(), Labels(version.metadata));
+                    let checksum = labels.checksum();
                     page.objects.extend(version.content.map(|content| dto::Object {
                         key: Some(self.names.of(&path)),
                         size: Some(content.size as i64),
-                        last_modified: show::time(version.original_time()),
+                        last_modified: show::time(time),
+                        checksum_algorithm: show::algorithms(checksum.as_ref()),
+                        checksum_type: show::checksum_type(checksum.as_ref()),
                         owner: self.owners.then(|| show::owner(version.author)).flatten(),
-                        e_tag: show::etag(Labels(version.metadata).etag(content)),
+                        e_tag: show::etag(labels.etag(content)),
                         storage_class: show::standard(),
                         ..Default::default()
                     }));

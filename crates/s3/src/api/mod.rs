@@ -1,5 +1,6 @@
 //! S3's operations. Those that are not listed here are answered with `NotImplemented`.
 
+mod attributes;
 mod backlog;
 mod body;
 mod buckets;
@@ -21,7 +22,9 @@ use s3s::{S3, S3Request, S3Response, S3Result, s3_error};
 
 use crate::bucket::Account;
 use crate::failure::Result;
+pub use attributes::BareETag;
 pub use backlog::Backlog;
+pub use body::UnknownLength;
 use named::Named;
 
 type Reply<T> = Result<S3Response<T>>;
@@ -36,7 +39,7 @@ impl Api {
 
     fn account<T>(&self, request: &S3Request<T>) -> S3Result<&Account> {
         let account = request.credentials.as_ref().and_then(|signer| self.0.get(&signer.access_key));
-        account.ok_or_else(|| s3_error!(AccessDenied))
+        account.ok_or_else(|| s3_error!(AccessDenied, "this gateway has no such access key"))
     }
 }
 
@@ -64,6 +67,7 @@ operations! {
     get::get_object(GetObjectInput) -> GetObjectOutput;
     get::head_object(HeadObjectInput) -> HeadObjectOutput;
     get::get_object_tagging(GetObjectTaggingInput) -> GetObjectTaggingOutput;
+    attributes::get_object_attributes(GetObjectAttributesInput) -> GetObjectAttributesOutput;
     put::put_object(PutObjectInput) -> PutObjectOutput;
     copy::copy_object(CopyObjectInput) -> CopyObjectOutput;
     copy::upload_part_copy(UploadPartCopyInput) -> UploadPartCopyOutput;

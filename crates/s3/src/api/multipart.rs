@@ -30,19 +30,20 @@ pub async fn create_multipart_upload(
         Some(_) => fail!(InvalidRequest, "that type of checksum does not go with that algorithm"),
     };
     let plan = Plan { description: Labels::of_request(&headers)?, algorithm, full_object };
+    let checksum_type = plan.checksum_type();
     let id = bucket.begin_upload(&bucket.key(&input.key), plan, Attempt::of(&headers, "begin")).await?;
     Ok(S3Response::new(CreateMultipartUploadOutput {
         bucket: Some(input.bucket),
         key: Some(input.key),
         upload_id: Some(id.to_string()),
         checksum_algorithm: input.checksum_algorithm,
-        checksum_type: input.checksum_type,
+        checksum_type,
         ..Default::default()
     }))
 }
 
 pub async fn upload_part(account: &Account, request: S3Request<UploadPartInput>) -> Reply<UploadPartOutput> {
-    let S3Request { input, headers, trailing_headers: trailers, mut extensions, .. } = request;
+    let S3Request { input, headers, trailing_headers: trailers, extensions, .. } = request;
     let (bucket, number) = (account.bucket(&input.bucket).await?, part_number(input.part_number)?);
     let key = bucket.key(&input.key);
     let upload = match bucket.upload(&key, &input.upload_id).await {
@@ -51,7 +52,7 @@ pub async fn upload_part(account: &Account, request: S3Request<UploadPartInput>)
         upload => upload,
     };
     let algorithm = upload.as_ref().ok().and_then(|upload| upload.plan.algorithm);
-    let body = Body { bytes: input.body, headers: &headers, trailers, backlog: extensions.remove() };
+    let body = Body { bytes: input.body, headers: &headers, trailers, extensions };
     let Received { staged, etag, checksum } = body.stage(bucket, &key, algorithm).await?;
     let labels = Labels::default().with_digests(&etag, checksum.as_ref());
     let attempt = Attempt::of(&headers, &format!("part {} {number} {etag}", input.upload_id));
@@ -82,7 +83,14 @@ pub async fn complete_multipart_upload(
             fail!(InvalidRequest, "the parts do not add up to x-amz-mp-object-size");
         }
         let checksum = checksum_of(&upload.plan, &parts, &headers)?;
+        if input.checksum_type.is_some()
+            && checksum.is_some()
+            && input.checksum_type != show::checksum_type(checksum.as_ref())
+        {
+            fail!(BadDigest, "the upload was begun with another type of checksum");
+        }
         let labels = upload.plan.description.with_digests(&etag, checksum.as_ref()).with_part_sizes(&sizes);
+        let labels = labels.with_part_checksums(parts.iter().map(|part| part.labels.checksum()));
         let ranges: Vec<_> = parts.iter().map(|part| (part.content, WHOLE)).collect();
         let staged = bucket.user.stage_joined(&key, &ranges, &key).await?;
         own = Some(labels.clone());
@@ -108,7 +116,7 @@ fn completed(
         key: Some(input.key),
         e_tag: show::etag(etag),
         version_id: show::id(written.id),
-        checksum_type: checksum.as_ref().map(|checksum| checksum.kind().to_owned().into()),
+        checksum_type: show::checksum_type(checksum.as_ref()),
         ..Default::default()
     };
     S3Response::new(with_checksum!(reply, checksum))

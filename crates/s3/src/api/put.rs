@@ -9,23 +9,23 @@ use crate::bucket::{Account, Attempt, Change, Conditions, Labels, Written};
 use crate::checksum::with_checksum;
 
 pub async fn put_object(account: &Account, request: S3Request<PutObjectInput>) -> Reply<PutObjectOutput> {
-    let S3Request { input, headers, trailing_headers: trailers, mut extensions, .. } = request;
+    let S3Request { input, headers, trailing_headers: trailers, extensions, .. } = request;
     let bucket = account.bucket(&input.bucket).await?;
     let (key, labels, conditions) =
         (bucket.key(&input.key), Labels::of_request(&headers)?, Conditions::of(&headers, "")?);
 
-    let body = Body { bytes: input.body, headers: &headers, trailers, backlog: extensions.remove() };
-    let Received { staged, etag, checksum } = body.stage(bucket, &key, None).await?;
+    let body = Body { bytes: input.body, headers: &headers, trailers, extensions };
+    let algorithm = body.algorithm_or_default()?;
+    let Received { staged, etag, checksum } = body.stage(bucket, &key, Some(algorithm)).await?;
     let labels = labels.with_digests(&etag, checksum.as_ref());
     let (change, attempt) = (Change::Save { staged, labels, completes: None }, Attempt::of(&headers, &etag));
     let written =
         Written::of(bucket.once(&key, attempt, bucket.write(&key, change, &conditions, attempt)).await?)?;
 
-    let checksum_type = checksum.as_ref().map(|checksum| checksum.kind().to_owned().into());
     let reply = PutObjectOutput {
         e_tag: show::etag(etag),
         version_id: show::id(written.id),
-        checksum_type,
+        checksum_type: show::checksum_type(checksum.as_ref()),
         ..Default::default()
     };
     Ok(S3Response::new(with_checksum!(reply, checksum)))

@@ -4,9 +4,10 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use keel_proof::{PublicKey, Time};
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
-use s3s::dto::{CommonPrefix, ETag, EncodingType, Owner, Timestamp};
+use s3s::dto::{ChecksumAlgorithm, ChecksumType, CommonPrefix, ETag, EncodingType, Owner, Timestamp};
 
 use crate::bucket::VersionId;
+use crate::checksum::{Algorithm, Checksum};
 use crate::failure::{Result, fail};
 
 /// The most names in one reply.
@@ -63,8 +64,25 @@ pub fn time(time: Time) -> Option<Timestamp> {
     Some(system_time(time).into())
 }
 
+pub fn date_of(timestamp: Timestamp) -> SystemTime {
+    time::OffsetDateTime::from(timestamp).into()
+}
+
 pub fn etag(etag: String) -> Option<ETag> {
     Some(ETag::Strong(etag))
+}
+
+pub fn checksum_type(checksum: Option<&Checksum>) -> Option<ChecksumType> {
+    checksum.map(|checksum| ChecksumType::from_static(checksum.kind()))
+}
+
+pub fn algorithm(algorithm: Algorithm) -> ChecksumAlgorithm {
+    algorithm.name().to_uppercase().into()
+}
+
+/// For a listing, which names an object's checksum and leaves out the value.
+pub fn algorithms(checksum: Option<&Checksum>) -> Option<Vec<ChecksumAlgorithm>> {
+    checksum.map(|checksum| vec![algorithm(checksum.algorithm)])
 }
 
 pub fn id(id: Option<VersionId>) -> Option<String> {

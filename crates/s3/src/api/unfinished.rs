@@ -8,7 +8,7 @@ use s3s::{S3Request, S3Response};
 
 use super::Reply;
 use super::show::{self, Names};
-use crate::bucket::Account;
+use crate::bucket::{Account, Labels, Plan};
 use crate::checksum::with_checksum;
 
 pub async fn list_parts(account: &Account, request: S3Request<ListPartsInput>) -> Reply<ListPartsOutput> {
@@ -36,7 +36,8 @@ pub async fn list_parts(account: &Account, request: S3Request<ListPartsInput>) -
         max_parts: Some(size as i32),
         part_number_marker: Some(after),
         next_part_number_marker: parts.last().map(|part| part.number),
-        checksum_algorithm: upload.plan.algorithm.map(|algorithm| algorithm.name().to_uppercase().into()),
+        checksum_algorithm: upload.plan.algorithm.map(show::algorithm),
+        checksum_type: upload.plan.checksum_type(),
         owner: show::owner(upload.author),
         initiator: initiator(upload.author),
         storage_class: show::standard(),
@@ -74,6 +75,7 @@ pub async fn list_multipart_uploads(
                 continue;
             }
             is_truncated = uploads.len() + folders.len() == size;
+            let plan = Plan::of(&Labels(upload.metadata));
             match place {
                 _ if is_truncated => break,
                 (ref folder, None) => folders.push(names.folder(folder)),
@@ -81,10 +83,11 @@ pub async fn list_multipart_uploads(
                     key: Some(names.of(path)),
                     upload_id: Some(id.to_string()),
                     initiated: show::time(id.begun),
+                    checksum_algorithm: plan.algorithm.map(show::algorithm),
+                    checksum_type: plan.checksum_type(),
                     owner: show::owner(upload.author),
                     initiator: initiator(upload.author),
                     storage_class: show::standard(),
-                    ..Default::default()
                 }),
             }
             last = place;

@@ -120,6 +120,7 @@ impl Page {
         let (key, version_id, is_latest) =
             (Some(self.names.of(path)), show::id(Some(object.id)), Some(is_latest));
         let (last_modified, owner) = (show::time(object.time), show::owner(object.author));
+        let checksum = object.labels.checksum();
         match object.content {
             None => self.markers.push(DeleteMarkerEntry { key, version_id, is_latest, last_modified, owner }),
             Some(content) => self.versions.push(ObjectVersion {
@@ -130,6 +131,8 @@ impl Page {
                 owner,
                 size: Some(content.size as i64),
                 e_tag: show::etag(object.labels.etag(content)),
+                checksum_algorithm: show::algorithms(checksum.as_ref()),
+                checksum_type: show::checksum_type(checksum.as_ref()),
                 storage_class: show::standard(),
                 ..Default::default()
             }),

@@ -1,11 +1,11 @@
 //! HTTP's preconditions, in the order of RFC 9110.
 
-use std::time::{Duration, UNIX_EPOCH};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use http::HeaderMap;
-use keel_proof::{Time, Version};
+use keel_proof::Time;
 
-use super::Labels;
+use super::Object;
 use crate::failure::{Result, fail};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -16,6 +16,10 @@ pub struct Conditions {
     /// In seconds, as dates are.
     modified_since: Option<u64>,
     unmodified_since: Option<u64>,
+    /// The rest are for a delete alone.
+    is_delete: bool,
+    size: Option<i64>,
+    modified_at: Option<u64>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -44,15 +48,28 @@ impl Conditions {
             none_matching: text("none-match"),
             modified_since: date("modified-since")?,
             unmodified_since: date("unmodified-since")?,
+            ..Self::default()
         })
     }
 
-    pub fn matching(etag: Option<String>) -> Self {
-        Self { matching: etag, ..Self::default() }
+    /// `etags` is `*`, or a list.
+    pub fn of_delete(etags: Option<String>, size: Option<i64>, modified_at: Option<SystemTime>) -> Self {
+        let modified_at =
+            modified_at.map(|date| date.duration_since(UNIX_EPOCH).unwrap_or_default().as_secs());
+        Self { matching: etags, is_delete: true, size, modified_at, ..Self::default() }
+    }
+
+    /// From a request's `If-Match`, and its other two conditions.
+    pub fn of_delete_request(
+        headers: &HeaderMap,
+        size: Option<i64>,
+        modified_at: Option<SystemTime>,
+    ) -> Result<Self> {
+        Ok(Self::of_delete(Self::of(headers, "")?.matching, size, modified_at))
     }
 
     pub fn is_none(&self) -> bool {
-        *self == Self::default()
+        *self == Self { is_delete: self.is_delete, ..Self::default() }
     }
 
     /// Whether they say only that there must be no such object.
@@ -77,15 +94,20 @@ impl Conditions {
         }
     }
 
-    /// Whether a write may follow this version.
-    pub(super) fn admit(&self, latest: Option<&Version>) -> Result<()> {
-        let Some(latest @ Version { content: Some(content), metadata, .. }) = latest else {
-            if self.matching.is_some() {
-                fail!(NoSuchKey, "there is no such object");
+    /// Whether a write may replace or delete this object, which may be a delete marker.
+    pub(super) fn admit(&self, object: Option<&Object>) -> Result<()> {
+        let holds = match object {
+            Some(Object { content: Some(content), labels, time, .. }) => {
+                self.judge(&labels.etag(*content), *time) == Verdict::Holds
+                    && self.size.is_none_or(|size| u64::try_from(size) == Ok(content.size))
+                    && self.modified_at.is_none_or(|date| date == Duration::from_micros(time.0).as_secs())
             }
-            return Ok(());
+            // S3 documents this one case of a missing object as a failed condition.
+            Some(_) if self.is_delete && self.matching.as_deref() == Some("*") => false,
+            _ if self.matching.is_some() => fail!(NoSuchKey, "there is no such object"),
+            _ => true,
         };
-        if self.judge(&Labels(metadata.clone()).etag(*content), latest.original_time()) != Verdict::Holds {
+        if !holds {
             fail!(PreconditionFailed, "the object is not as the condition requires");
         }
         Ok(())

@@ -5,17 +5,23 @@ use keel_proof::call::Action;
 use keel_proof::{Key, Refusal, VersionNumber};
 
 use super::write::{ROUNDS, contended};
-use super::{Attempt, Bucket, VersionId};
+use super::{Attempt, Bucket, Conditions, VersionId};
 use crate::failure::Result;
 
 /// No version has this number.
 const NONE: VersionNumber = VersionNumber(0);
 
 impl Bucket<'_> {
-    /// Run it within [`Self::once`].
-    pub async fn erase(&self, key: &Key, id: VersionId, attempt: Attempt) -> Result<Applied> {
+    /// The conditions are about the version to be deleted. Run it within [`Self::once`].
+    pub async fn erase(
+        &self,
+        key: &Key,
+        id: VersionId,
+        conditions: &Conditions,
+        attempt: Attempt,
+    ) -> Result<Applied> {
         for _ in 0..ROUNDS {
-            match self.call(key, attempt, self.action_to_erase(key, id).await?, None).await {
+            match self.call(key, attempt, self.action_to_erase(key, id, conditions).await?, None).await {
                 // The version has become the current one, or has ceased to be, or the one below it has gone.
                 Err(Error::Conflict { .. } | Error::Refused(Refusal::Latest)) => {}
                 result => return Ok(result?),
@@ -25,11 +31,14 @@ impl Bucket<'_> {
     }
 
     /// If there is no such version, the ring is still asked, so that a retry will not find a later one.
-    async fn action_to_erase(&self, key: &Key, id: VersionId) -> Result<Action> {
+    async fn action_to_erase(&self, key: &Key, id: VersionId, conditions: &Conditions) -> Result<Action> {
         let Some(latest) = self.user.stat(key, Pick::Latest, Recency::Fresh).await?.value else {
-            return Ok(Action::Erase(NONE));
+            return conditions.admit(None).map(|()| Action::Erase(NONE));
         };
-        Ok(match self.find(key, &latest, id).await? {
+        // The action names the version by its number, and a version never changes, so this check cannot go stale.
+        let object = self.find(key, &latest, id).await?;
+        conditions.admit(object.as_ref())?;
+        Ok(match object {
             Some(object) if object.number == latest.original_number() => {
                 let below = self.stack(key, &latest, Some(id)).next().await?;
                 Action::RollBack { latest: latest.number, to: below.map_or(NONE, |below| below.number) }

@@ -6,15 +6,17 @@
 
 use http::header::CONTENT_ENCODING;
 use http::{HeaderMap, HeaderName, HeaderValue};
+use keel_client::ETAG_LABEL;
 use keel_proof::Metadata;
 use keel_proof::content::Content;
 
 use crate::checksum::{Algorithm, Checksum};
 use crate::failure::{Result, fail};
 
-const ETAG: &str = "s3.etag";
 const CHECKSUM: &str = "s3.checksum";
 const PARTS: &str = "s3.parts";
+/// The parts' digests, one after another, by the algorithm of the object's checksum.
+const PART_CHECKSUMS: &str = "s3.part-checksums";
 
 const USERS: &str = "x-amz-meta-";
 pub const STANDARD_HEADERS: [&str; 6] = [
@@ -31,6 +33,9 @@ const USERS_BYTES: usize = 2048;
 
 /// What an object's headers may take of a version's 4096 bytes. The rest is for the gateway's notes.
 const HEADERS_BYTES: usize = 3400;
+
+/// What all labels may take together. A private project needs the rest of the 4096 bytes for their encryption.
+const LABELS_BYTES: usize = 3800;
 
 /// How many times the size may change from one part to the next, for parts still to be read by number.
 const RUNS: usize = 16;
@@ -55,8 +60,7 @@ impl Labels {
         }
         let users =
             labels.0.iter().filter_map(|(name, value)| Some(name.strip_prefix(USERS)?.len() + value.len()));
-        let all = labels.0.iter().map(|(name, value)| 8 + name.len() + value.len());
-        if users.sum::<usize>() > USERS_BYTES || all.sum::<usize>() > HEADERS_BYTES {
+        if users.sum::<usize>() > USERS_BYTES || labels.bytes() > HEADERS_BYTES {
             fail!(MetadataTooLarge, "an object's metadata may have at most {USERS_BYTES} bytes");
         }
         Ok(labels)
@@ -75,7 +79,7 @@ impl Labels {
             .filter_map(|(name, value)| Some((name.parse().ok()?, HeaderValue::from_bytes(value).ok()?)))
     }
 
-    /// A file that was saved without S3 has no MD5. It gets the form of a multipart ETag, from Keel's own
+    /// A file that a program saved through the library may have no MD5. It gets the form of a multipart ETag, from Keel's own
     /// hash, so that no tool takes it for one.
     pub fn etag(&self, content: Content) -> String {
         self.saved_etag().unwrap_or_else(|| format!("{}-1", hex::encode(&content.root.0[..16])))
@@ -83,7 +87,7 @@ impl Labels {
 
     pub fn saved_etag(&self) -> Option<String> {
         let is_sound = |etag: &&str| etag.bytes().all(|byte| byte.is_ascii_hexdigit() || byte == b'-');
-        self.text(ETAG).filter(is_sound).map(str::to_owned)
+        self.text(ETAG_LABEL).filter(is_sound).map(str::to_owned)
     }
 
     pub fn checksum(&self) -> Option<Checksum> {
@@ -92,7 +96,7 @@ impl Labels {
     }
 
     pub fn with_digests(mut self, etag: &str, checksum: Option<&Checksum>) -> Self {
-        self.set(ETAG, etag);
+        self.set(ETAG_LABEL, etag);
         if let Some(Checksum { algorithm, value }) = checksum {
             self.set(CHECKSUM, format!("{}:{value}", algorithm.name()));
         }
@@ -101,6 +105,11 @@ impl Labels {
 
     pub fn is_multipart(&self) -> bool {
         self.0.contains_key(PARTS)
+    }
+
+    /// `None` for an object that was not uploaded in parts.
+    pub fn part_count(&self) -> Option<i32> {
+        self.saved_etag().filter(|_| self.is_multipart())?.split_once('-')?.1.parse().ok()
     }
 
     /// The sizes of the parts that it was uploaded in, unless they were too uneven to note.
@@ -117,6 +126,32 @@ impl Labels {
         let runs: Vec<_> = sizes.chunk_by(u64::eq).map(|run| format!("{}x{}", run.len(), run[0])).collect();
         self.set(PARTS, if runs.len() <= RUNS { runs.join(",") } else { String::new() });
         self
+    }
+
+    /// `None` unless the object has a checksum, and there was room for those of its parts.
+    pub fn part_checksum(&self, index: usize) -> Option<Checksum> {
+        let algorithm = self.checksum()?.algorithm;
+        Some(
+            algorithm
+                .of_digest(self.0.get(PART_CHECKSUMS)?.chunks_exact(algorithm.digest_bytes()).nth(index)?),
+        )
+    }
+
+    /// Call it last, since it uses whatever room is left, and notes nothing if that is too little.
+    pub fn with_part_checksums(mut self, parts: impl Iterator<Item = Option<Checksum>>) -> Self {
+        let Some(Checksum { algorithm, .. }) = self.checksum() else { return self };
+        if let Some(digests) = parts.map(|part| part?.digest(algorithm)).collect::<Option<Vec<_>>>() {
+            self.set(PART_CHECKSUMS, digests.concat());
+        }
+        if self.bytes() > LABELS_BYTES {
+            self.0.remove(PART_CHECKSUMS);
+        }
+        self
+    }
+
+    /// As a ring counts them.
+    fn bytes(&self) -> usize {
+        self.0.iter().map(|(name, value)| 8 + name.len() + value.len()).sum()
     }
 
     pub(super) fn text(&self, name: &str) -> Option<&str> {

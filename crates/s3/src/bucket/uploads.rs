@@ -9,6 +9,7 @@ use keel_proof::content::Content;
 use keel_proof::limits::PAGE_ITEMS;
 use keel_proof::upload::UploadId;
 use keel_proof::{Key, PublicKey, Refusal, Time, Version};
+use s3s::dto::ChecksumType;
 
 use super::attempt::cancelled;
 use super::{Attempt, Bucket, Labels};
@@ -41,7 +42,12 @@ pub struct Part {
 }
 
 impl Plan {
-    fn of(labels: &Labels) -> Self {
+    pub fn checksum_type(&self) -> Option<ChecksumType> {
+        let kind = if self.full_object { ChecksumType::FULL_OBJECT } else { ChecksumType::COMPOSITE };
+        self.algorithm.map(|_| ChecksumType::from_static(kind))
+    }
+
+    pub fn of(labels: &Labels) -> Self {
         Self {
             description: labels.description(),
             algorithm: labels.text(ALGORITHM).and_then(Algorithm::named),

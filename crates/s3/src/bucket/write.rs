@@ -10,7 +10,7 @@ use keel_proof::{Condition, Key, Time, VersionNumber, Versioning};
 use s3s::s3_error;
 
 use super::attempt::cancelled;
-use super::{Attempt, Bucket, Conditions, Labels, VersionId};
+use super::{Attempt, Bucket, Conditions, Labels, Object, VersionId};
 use crate::failure::{Failure, Result, fail};
 
 /// How often other writers may slip in between a read and the update that rests on it.
@@ -103,7 +103,7 @@ impl Bucket<'_> {
 
     async fn resolve(&self, key: &Key, conditions: &Conditions, recency: Recency) -> Result<Condition> {
         let latest = self.user.stat(key, Pick::Latest, recency).await?.value;
-        conditions.admit(latest.as_ref())?;
+        conditions.admit(latest.clone().and_then(Object::current).as_ref())?;
         Ok(Condition::Version(latest.map_or(VersionNumber(0), |latest| latest.number)))
     }
 }

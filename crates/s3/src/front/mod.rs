@@ -1,6 +1,8 @@
 //! The listening end: access keys, and what is refused before any operation runs.
 
+mod errors;
 mod keys;
+mod length;
 mod quirks;
 mod signed;
 mod supported;
@@ -10,13 +12,13 @@ use std::net::SocketAddr;
 use std::time::Duration;
 use std::{io, thread};
 
-use http::{Request, StatusCode};
+use http::Request;
 use hyper::body::Incoming;
 use hyper::service::service_fn;
 use keel_client::{Error, Keeper, Profile, Recency};
 use keel_http::{Listener, Tls};
 use s3s::service::{S3Service, S3ServiceBuilder};
-use s3s::{Body, HttpResponse};
+use s3s::{Body, HttpRequest, HttpResponse, S3Result, s3_error};
 use tokio::runtime::Runtime;
 
 use crate::api::{Api, Backlog};
@@ -24,7 +26,7 @@ use crate::bucket::Account;
 pub use keys::AccessKey;
 use quirks::Quirks;
 
-/// Any region is accepted. This one is suggested because, with `us-east-1`, boto3 presigns the old way.
+/// Any region in lower case is accepted. This one is suggested because, with `us-east-1`, boto3 presigns the old way.
 pub const REGION: &str = "keel";
 
 const MOST_THREADS: usize = 8;
@@ -112,14 +114,32 @@ impl Gateway {
         ]
     }
 
-    /// rclone ignores `AWS_ENDPOINT_URL`. These give it a remote `keel:`, which takes its key from the others.
-    pub fn rclone_environment(&self) -> [(&'static str, &str); 4] {
+    /// The options of an rclone remote. rclone ignores `AWS_ENDPOINT_URL`, and takes only its key from the variables.
+    ///
+    /// Each request waits for a wide-area round trip, so rclone's usual four transfers leave the cluster idle. A PUT's
+    /// reply is certified and has the MD5, so the HEAD with which rclone follows each PUT shows nothing new.
+    pub fn rclone_options(&self) -> [(&'static str, &str); 7] {
         [
-            ("RCLONE_CONFIG_KEEL_TYPE", "s3"),
-            ("RCLONE_CONFIG_KEEL_PROVIDER", "Other"),
-            ("RCLONE_CONFIG_KEEL_ENDPOINT", &self.url),
-            ("RCLONE_CONFIG_KEEL_ENV_AUTH", "true"),
+            ("provider", "Other"),
+            ("endpoint", &self.url),
+            ("region", REGION),
+            ("env_auth", "true"),
+            ("no_head", "true"),
+            ("global.transfers", "64"),
+            ("global.checkers", "64"),
         ]
+    }
+
+    /// The variables that give rclone a remote `keel:` with no file of configuration.
+    pub fn rclone_environment(&self) -> impl Iterator<Item = (String, &str)> {
+        let variable = |name: &str| match name.strip_prefix("global.") {
+            Some(flag) => format!("RCLONE_{flag}").to_uppercase(),
+            None => format!("RCLONE_CONFIG_KEEL_{name}").to_uppercase(),
+        };
+        [("type", "s3")]
+            .into_iter()
+            .chain(self.rclone_options())
+            .map(move |(name, value)| (variable(name), value))
     }
 }
 
@@ -131,16 +151,19 @@ impl Drop for Gateway {
 }
 
 async fn answer(service: S3Service, request: Request<Incoming>) -> Result<HttpResponse, Infallible> {
-    let quirks = Quirks::of(request.headers());
-    let response = match signed::check(request.method(), request.uri(), request.headers()) {
-        Ok(()) => service.call(Backlog::watch(request.map(Body::from))).await.ok(),
+    let (quirks, resource) = (Quirks::of(request.headers()), request.uri().path().to_owned());
+    let response = match admit(request.map(Body::from)).await {
+        Ok(request) => service.call(request).await.ok(),
         Err(refusal) => refusal.to_http_response().ok(),
     };
-    let mut response = response.unwrap_or_else(|| {
-        let mut response = HttpResponse::default();
-        *response.status_mut() = StatusCode::INTERNAL_SERVER_ERROR;
-        response
-    });
+    let response = response.or_else(|| s3_error!(InternalError).to_http_response().ok());
+    let mut response = response.expect("an error with no details can be written");
     quirks.mend(&mut response);
+    errors::complete(&mut response, &resource);
     Ok(response)
+}
+
+async fn admit(request: HttpRequest) -> S3Result<HttpRequest> {
+    signed::check(request.method(), request.uri(), request.headers())?;
+    Ok(Backlog::watch(length::supply(request).await?))
 }

@@ -4,6 +4,10 @@ use http::header::{CONNECTION, CONTENT_LENGTH, CONTENT_RANGE, EXPECT, IF_MATCH, 
 use http::{HeaderMap, HeaderValue, StatusCode};
 use s3s::HttpResponse;
 
+use super::REGION;
+use super::errors::add_element;
+use crate::api::BareETag;
+
 /// What must be remembered of a request to mend its response.
 pub(super) struct Quirks {
     expects_continue: bool,
@@ -35,13 +39,24 @@ impl Quirks {
             *response.status_mut() = StatusCode::PARTIAL_CONTENT;
         }
         // This is how s3fs knows to raise FileExistsError.
-        if status == StatusCode::PRECONDITION_FAILED
-            && self.only_if_none_match
-            && let Some(xml) = response.body().bytes()
+        if status == StatusCode::PRECONDITION_FAILED && self.only_if_none_match {
+            add_element(response, "Condition", "If-None-Match");
+        }
+        let Some(xml) = response.body().bytes() else { return };
+        // s3cmd then signs again, for this region.
+        if status == StatusCode::BAD_REQUEST
+            && String::from_utf8_lossy(&xml).contains("<Code>AuthorizationHeaderMalformed<")
         {
+            add_element(response, "Region", REGION);
+        }
+        // This is the one reply in which S3 puts no quotes around an ETag.
+        if response.extensions().get::<BareETag>().is_some() {
             let xml = String::from_utf8_lossy(&xml);
-            *response.body_mut() =
-                xml.replace("</Error>", "<Condition>If-None-Match</Condition></Error>").into();
+            let bare = ["\"", "&quot;"].iter().fold(xml.into_owned(), |xml, quote| {
+                xml.replace(&format!("<ETag>{quote}"), "<ETag>")
+                    .replace(&format!("{quote}</ETag>"), "</ETag>")
+            });
+            *response.body_mut() = bare.into();
         }
     }
 }

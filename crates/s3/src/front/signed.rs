@@ -8,6 +8,7 @@ use http::header::{AUTHORIZATION, CONTENT_TYPE};
 use http::{HeaderMap, Method, Uri};
 use s3s::S3Result;
 
+use super::REGION;
 use crate::failure::fail;
 
 const OLD_SIGNATURE: &str =
@@ -60,6 +61,11 @@ fn signed_headers(uri: &Uri, headers: &HeaderMap) -> S3Result<Vec<String>> {
         else {
             fail!(InvalidRequest, "{OLD_SIGNATURE}");
         };
+        // s3cmd signs for the region "US" until it is told another, and s3s takes only lower case.
+        if fields.split('/').nth(2).is_some_and(|region| region.bytes().any(|byte| byte.is_ascii_uppercase()))
+        {
+            fail!(AuthorizationHeaderMalformed, "a region's name is in lower case; use {REGION}");
+        }
         let listed = fields.split("SignedHeaders=").skip(1).filter_map(|rest| rest.split(',').next());
         lists.extend(listed.map(str::to_owned));
     }

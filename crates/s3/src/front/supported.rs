@@ -48,12 +48,14 @@ impl S3Access for Supported {
 }
 
 fn is_supported(operation: &str, name: &str, value: &str) -> bool {
-    let reads = matches!(operation, "GetObject" | "HeadObject");
+    let reads = matches!(operation, "GetObject" | "HeadObject" | "GetObjectAttributes");
     let writes = matches!(operation, "PutObject" | "CopyObject" | "CompleteMultipartUpload");
     match name {
         "if-match" => reads || writes || operation == "DeleteObject",
         "if-none-match" => reads || writes,
         "if-modified-since" | "if-unmodified-since" => reads,
+        "x-amz-if-match-size" | "x-amz-if-match-last-modified-time" => operation == "DeleteObject",
+        "x-amz-bucket-namespace" => value == "global",
         "x-amz-acl" => matches!(value, "" | "private" | "bucket-owner-full-control"),
         "x-amz-storage-class" => matches!(value, "" | "STANDARD"),
         "x-amz-tagging" => value.is_empty(),
@@ -72,7 +74,7 @@ fn is_supported(operation: &str, name: &str, value: &str) -> bool {
     }
 }
 
-/// Keel allows some names that S3 does not, and judges a new one itself.
+/// A project that `keel` made may have a name that S3 would refuse. `CreateBucket` applies S3's rules to a new name.
 pub(super) struct ProjectNames;
 
 impl NameValidation for ProjectNames {

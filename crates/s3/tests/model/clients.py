@@ -11,7 +11,7 @@ BUCKETS = ["plain", "versioned", "changing"]
 MISHAPS = {None: 60, "answer lost": 10, "racing": 12, "late": 10, "disconnected": 5, "killed": 3}
 WEIGHTS = {
     "put_object": 16, "copy_object": 5, "delete_object": 5, "delete_version": 12, "delete_objects": 3,
-    "get_object": 10, "head_object": 3, "get_object_tagging": 1,
+    "get_object": 10, "head_object": 3, "get_object_tagging": 1, "get_object_attributes": 1,
     "list_objects": 2, "list_objects_v2": 2, "list_object_versions": 5,
     "create_multipart_upload": 4, "upload_part": 6, "upload_part_copy": 3, "complete_multipart_upload": 6,
     "abort_multipart_upload": 1, "list_parts": 2, "list_multipart_uploads": 2,
@@ -124,6 +124,10 @@ class Client:
 
     def head_object(self):
         self.get_object("head_object")
+
+    def get_object_attributes(self):
+        version = self.sometimes(0.3, VersionId=self.some_id())
+        self.read("get_object_attributes", **self.which(), ObjectAttributes=["ETag", "ObjectSize"], **version)
 
     def get_object_tagging(self):
         self.read("get_object_tagging", **self.which())

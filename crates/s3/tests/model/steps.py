@@ -92,7 +92,7 @@ class Check:
             self.shown[bucket, key].add((id_of(reply), reply["ETag"]))
         elif call["op"] == "create_multipart_upload" and reply:
             self.begun[bucket, key].add(reply["UploadId"])
-        elif call["op"] != "get_object_tagging" and "VersionId" not in args:
+        elif call["op"] not in ("get_object_tagging", "get_object_attributes") and "VersionId" not in args:
             self.given[bucket, key].add(id_of(reply))
         for deleted in reply.get("Deleted", []):
             if "VersionId" not in deleted:
@@ -200,8 +200,11 @@ class Check:
         def found(state):
             return s3.get(state, source.get("VersionId"), condition)
 
-        if code in ("NoSuchKey", "NoSuchVersion", "MethodNotAllowed") or condition and code == "PreconditionFailed":
-            self.read(call, source["Key"], lambda state: found(state)[0] == call["status"], source["Bucket"])
+        # A GET of a delete marker is 405, and a copy from one is 400.
+        is_of_a_marker = code == "InvalidRequest" and "VersionId" in source
+        if code in ("NoSuchKey", "NoSuchVersion") or is_of_a_marker or condition and code == "PreconditionFailed":
+            status = 405 if is_of_a_marker else call["status"]
+            self.read(call, source["Key"], lambda state: found(state)[0] == status, source["Bucket"])
             return False
         if "reply" in call and etag:
             self.read(call, source["Key"], lambda state: found(state)[1] == etag, source["Bucket"])
@@ -249,6 +252,15 @@ class Check:
             self.require(call, is_same and reply["Metadata"].get("tag") in tags, "this is not what was saved")
 
     head_object = get_object
+
+    def get_object_attributes(self, call, args, reply):
+        if reply is None and ("code" not in call or self.lacks_bucket(call, args["Key"])):
+            return
+        answer = (id_of(reply), f'"{reply["ETag"]}"') if reply else (call["status"], call["is_marker"])
+        self.read(call, args["Key"], lambda state: s3.get(state, args.get("VersionId"), {}) == answer)
+        if reply:
+            size = sum(size for _, size in self.contents.get(answer[1], []))
+            self.require(call, reply["ObjectSize"] == size, "this is not the size that was saved")
 
     def get_object_tagging(self, call, args, reply):
         if reply:

@@ -1,6 +1,7 @@
 //! `keel cp`: work out which file goes where, and then move them all.
 
 mod download;
+mod md5;
 mod plan;
 mod upload;
 

@@ -5,11 +5,12 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use keel_client::Staged;
+use keel_client::Md5;
 use keel_proof::{Condition, Key, Metadata, Outcome};
 use serde_json::json;
 
 use super::Copied;
+use super::md5::{Hashed, stage_file, stage_stream};
 use crate::commands::user::address::Address;
 use crate::commands::user::desk::{Desk, Stored};
 use crate::commands::user::folder::{Attributes, Entry, Kind, LocalEntry, State, Timestamp, on_disk};
@@ -50,29 +51,32 @@ impl Source {
     }
 
     /// Reads the source to its end, and tells what it held. Nothing is saved yet.
-    async fn stage(&self, desk: &Desk, key: &Key) -> Result<(Staged, State)> {
-        let (staged, attributes) = match self {
+    async fn stage(&self, desk: &Desk, key: &Key) -> Result<(Hashed, State)> {
+        let ((staged, md5), attributes) = match self {
             Self::Local(listed) => return stage_local(desk, key, listed).await,
             Self::Typed { path, .. } => {
                 let before = attributes_of(path);
-                let staged = desk.user.stage_file(key, path).await?;
+                let staged = stage_file(desk, key, path).await?;
                 ensure!(attributes_of(path) == before, CHANGED);
                 (staged, before)
             }
-            Self::Standard => (desk.user.stage(key, pipes::input()).await?, Attributes::bare(Kind::File)),
+            Self::Standard => (stage_stream(desk, key, pipes::input()).await?, Attributes::bare(Kind::File)),
             Self::Keel(file) => {
-                (desk.user.stage_copy(&file.key, file.content, key).await?, file.attributes())
+                ((desk.user.stage_copy(&file.key, file.content, key).await?, None), file.attributes())
             }
         };
         let state = State { attributes, content: staged.content, stamp: None };
         Ok((
-            staged,
+            (staged, md5),
             if let Self::Keel(file) = self { State { content: file.content, ..state } } else { state },
         ))
     }
 
-    fn metadata(&self, attributes: Attributes) -> Metadata {
-        if let Self::Keel(file) = self { file.metadata.clone() } else { attributes.to_labels() }
+    fn metadata(&self, attributes: Attributes, md5: Option<Md5>) -> Metadata {
+        match self {
+            Self::Keel(file) => file.metadata.clone(),
+            _ => attributes.to_labels().into_iter().chain(md5.map(Md5::into_label)).collect(),
+        }
     }
 }
 
@@ -83,7 +87,7 @@ pub async fn save(desk: &Desk, source: &Source, to: &Address, condition: Conditi
 /// As [`save`], but also tells what was saved.
 pub async fn upload(desk: &Desk, source: &Source, to: &Address, condition: Condition) -> Result<Copied> {
     let key = desk.key(to).await?;
-    let (staged, state) = source.stage(desk, &key).await?;
+    let ((staged, md5), state) = source.stage(desk, &key).await?;
     let destination = State { content: staged.content, stamp: None, ..state };
     let copied = |line| Copied { line, source: state, destination };
     let exists =
@@ -93,7 +97,7 @@ pub async fn upload(desk: &Desk, source: &Source, to: &Address, condition: Condi
     if is_folder && to.path.is_empty() {
         return Ok(copied(exists()));
     }
-    let metadata = source.metadata(state.attributes);
+    let metadata = source.metadata(state.attributes, md5);
     let outcome =
         desk.user.submit(&desk.user.prepare_staged(&key, staged, condition, metadata).await?).await?;
     Ok(copied(match outcome.value {
@@ -105,7 +109,7 @@ pub async fn upload(desk: &Desk, source: &Source, to: &Address, condition: Condi
 
 /// The listing may be hours old, so the file is looked at again before it is read. A second look afterwards
 /// shows that the bytes go with the attributes, and were not read through a link that took the file's place.
-async fn stage_local(desk: &Desk, key: &Key, listed: &LocalEntry) -> Result<(Staged, State)> {
+async fn stage_local(desk: &Desk, key: &Key, listed: &LocalEntry) -> Result<(Hashed, State)> {
     let look = async || {
         let path = listed.path.clone();
         let entry = on_disk(move || LocalEntry::at(&path)).await;
@@ -113,18 +117,18 @@ async fn stage_local(desk: &Desk, key: &Key, listed: &LocalEntry) -> Result<(Sta
         entry.filter(|entry| entry.attributes.kind == listed.attributes.kind).context(CHANGED)
     };
     let (entry, staged) = match listed.attributes.kind {
-        Kind::Folder => (listed.clone(), desk.user.stage(key, tokio::io::empty()).await?),
+        Kind::Folder => (listed.clone(), stage_stream(desk, key, tokio::io::empty()).await?),
         kind => {
             let before = look().await?;
             let staged = match kind {
-                Kind::Link => desk.user.stage(key, &before.read_link()?[..]).await?,
-                _ => desk.user.stage_file(key, &before.path.to_path()).await?,
+                Kind::Link => stage_stream(desk, key, &before.read_link()?[..]).await?,
+                _ => stage_file(desk, key, &before.path.to_path()).await?,
             };
             ensure!(look().await?.stamp == before.stamp, CHANGED);
             (before, staged)
         }
     };
-    let state = entry.state(staged.content);
+    let state = entry.state(staged.0.content);
     Ok((staged, state))
 }
 

@@ -1,0 +1,67 @@
+//! Bodies of unknown length, as from a pipe. s3s refuses a body unless the request says how long it is.
+//!
+//! A short body is read here, and then has a length. For a long one, s3s is given a length that it does not check.
+
+use std::time::Duration;
+
+use bytes::BytesMut;
+use futures_util::{StreamExt, stream};
+use http::header::{CONTENT_LENGTH, TRANSFER_ENCODING};
+use http::{HeaderName, HeaderValue};
+use s3s::dto::StreamingBlob;
+use s3s::header::X_AMZ_CONTENT_SHA256;
+use s3s::{HttpRequest, S3Result};
+
+use crate::api::UnknownLength;
+use crate::failure::fail;
+
+const DECODED_LENGTH: HeaderName = HeaderName::from_static("x-amz-decoded-content-length");
+
+/// This much is held before the signature has been checked, so it must be small.
+const SHORT_BYTES: usize = 1024 * 1024;
+const SHORT_BODY_TIME: Duration = Duration::from_secs(60);
+
+/// Call it after the check that every `x-amz-` header is signed, since it may add one.
+pub(super) async fn supply(mut request: HttpRequest) -> S3Result<HttpRequest> {
+    let headers = request.headers();
+    let payload = headers.get(X_AMZ_CONTENT_SHA256).map_or(&b"UNSIGNED-PAYLOAD"[..], HeaderValue::as_bytes);
+    if payload.starts_with(b"STREAMING-") {
+        // With no length, only the trailer shows that the body did not stop between two chunks.
+        if !headers.contains_key(DECODED_LENGTH) && payload.ends_with(b"-TRAILER") {
+            pretend(&mut request, DECODED_LENGTH);
+        }
+        return Ok(request);
+    }
+    if headers.contains_key(CONTENT_LENGTH) || !headers.contains_key(TRANSFER_ENCODING) {
+        return Ok(request);
+    }
+    let is_unsigned = payload == b"UNSIGNED-PAYLOAD";
+    let (mut rest, mut start) = (std::mem::take(request.body_mut()), BytesMut::new());
+    let deadline = tokio::time::Instant::now() + SHORT_BODY_TIME;
+    while start.len() <= SHORT_BYTES {
+        match tokio::time::timeout_at(deadline, rest.next()).await {
+            Ok(Some(Ok(bytes))) => start.extend_from_slice(&bytes),
+            Ok(Some(Err(why))) => fail!(IncompleteBody, "cannot read the body: {why}"),
+            Ok(None) => {
+                request.headers_mut().insert(CONTENT_LENGTH, start.len().into());
+                return Ok(request.map(|_| start.freeze().into()));
+            }
+            Err(_) => break,
+        }
+    }
+    if !is_unsigned {
+        fail!(
+            MissingContentLength,
+            "a long body with a signed SHA-256 needs a Content-Length; or send UNSIGNED-PAYLOAD"
+        );
+    }
+    pretend(&mut request, CONTENT_LENGTH);
+    let whole =
+        stream::iter([Ok(start.freeze())]).chain(rest.map(|bytes| bytes.map_err(std::io::Error::other)));
+    Ok(request.map(|_| StreamingBlob::wrap(whole).into()))
+}
+
+fn pretend(request: &mut HttpRequest, length: HeaderName) {
+    request.headers_mut().insert(length, HeaderValue::from_static("0"));
+    request.extensions_mut().insert(UnknownLength);
+}
