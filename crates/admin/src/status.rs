@@ -23,6 +23,9 @@ const LATELY: Duration = Duration::from_secs(600);
 /// The status must not wait long for a catalog that has stopped.
 const CATALOG_PATIENCE: Duration = Duration::from_secs(2);
 
+/// The characters of a server's version that are shown.
+const VERSION_LENGTH: usize = 24;
+
 type AllHoldings = BTreeMap<ServerId, (Holdings, Duration)>;
 
 #[derive(Serialize)]
@@ -78,6 +81,8 @@ pub struct Machine {
 
 #[derive(Serialize)]
 pub struct MachineClaims {
+    /// Of Keel. It is short, and has only letters, digits and `.+-`.
+    pub version: Option<String>,
     pub disk_free_bytes: Option<u64>,
     pub disk_used_percent: Option<u64>,
 }
@@ -109,7 +114,8 @@ impl Status {
     ) -> Self {
         let directory = operator.directory();
         let mut judge = Judge { operator, survey, holdings, asked, full_percent, findings: Vec::new() };
-        let servers = directory.servers.values().map(|server| judge.server(server)).collect();
+        let servers: Vec<_> = directory.servers.values().map(|server| judge.server(server)).collect();
+        judge.versions(&servers);
         let rings = survey
             .rings
             .values()
@@ -149,6 +155,13 @@ impl Status {
         self.findings.sort_by_key(|finding| std::cmp::Reverse(finding.severity));
         Self { verdict: self.verdict.max(severity), ..self }
     }
+}
+
+/// A server may lie, and its words will be shown on a terminal.
+fn harmless_version(claimed: &str) -> String {
+    let shown =
+        |letter: char| if letter.is_ascii_alphanumeric() || ".+-".contains(letter) { letter } else { '-' };
+    claimed.chars().take(VERSION_LENGTH).map(shown).collect()
 }
 
 impl Judge<'_> {
@@ -191,7 +204,29 @@ impl Judge<'_> {
             primary: server.role == Role::Primary,
             seats: self.survey.seats_of(server.id),
             answers: held.is_some(),
-            claimed: MachineClaims { disk_free_bytes: space.map(|space| space.free), disk_used_percent },
+            claimed: MachineClaims {
+                version: held.map(|held| harmless_version(&held.release)),
+                disk_free_bytes: space.map(|space| space.free),
+                disk_used_percent,
+            },
+        }
+    }
+
+    /// Names the servers that differ from most, which during an upgrade are those done first or those still to do.
+    fn versions(&mut self, servers: &[Machine]) {
+        let mut by_version = BTreeMap::<&str, Vec<&str>>::new();
+        for server in servers {
+            server
+                .claimed
+                .version
+                .iter()
+                .for_each(|version| by_version.entry(version).or_default().push(&server.name));
+        }
+        let usual = by_version.iter().max_by_key(|(_, names)| names.len()).map_or("", |(version, _)| version);
+        for (version, names) in by_version.iter().filter(|(version, _)| **version != usual) {
+            let text =
+                format!("most servers run Keel {usual}, but these run {version}: {}", names.join(", "));
+            self.find(Severity::Fine, false, None, text);
         }
     }
 
@@ -315,5 +350,14 @@ impl Judge<'_> {
             };
             self.find(severity, true, Some(ring), text.into());
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn a_servers_version_cannot_drive_a_terminal_or_fill_it() {
+        let shown = ["0.1.0-rc.1", "1\n\x1b[2J", &"9".repeat(9999)].map(super::harmless_version);
+        assert_eq!(shown, ["0.1.0-rc.1", "1---2J", &"9".repeat(super::VERSION_LENGTH)]);
     }
 }

@@ -169,7 +169,12 @@ impl Holder {
 
     fn report(&self, now: Now) -> Reply {
         let rings = self.holdings.values().filter_map(|holding| holding.report(now.instant)).collect();
-        Reply::Holdings(Holdings { clock: now.time, space: self.place.context.disk.space(), rings })
+        Reply::Holdings(Holdings {
+            clock: now.time,
+            space: self.place.context.disk.space(),
+            rings,
+            release: keel_wire::RELEASE.into(),
+        })
     }
 
     fn on_event(&mut self, now: Now, event: Event, out: &mut Vec<Action>) {

@@ -79,6 +79,8 @@ pub struct Holdings {
     pub clock: Time,
     pub space: Option<Space>,
     pub rings: Vec<HeldRing>,
+    /// The server's [`crate::RELEASE`].
+    pub release: String,
 }
 
 /// The size and free space, in bytes, of the file system that holds a server's data.

@@ -23,6 +23,9 @@ use tree::{ToHolder, ToTree};
 /// Changes with any change to these types. Links between different versions are refused.
 pub const VERSION: u16 = 1;
 
+/// The version of Keel that this build is. Many releases share one [`VERSION`].
+pub const RELEASE: &str = env!("CARGO_PKG_VERSION");
+
 pub const FRAME_BYTES: usize = 8 * 1024 * 1024;
 
 /// Sorted by who handles it.

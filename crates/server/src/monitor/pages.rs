@@ -7,6 +7,7 @@ use keel_proof::RingId;
 use keel_wire::admin::{Activity, HeldRing, Holdings, SeatReport};
 use prometheus_client::encoding::prometheus_text;
 use prometheus_client::metrics::gauge::{Atomic, ConstGauge, Gauge};
+use prometheus_client::metrics::info::Info;
 use prometheus_client::registry::Registry;
 
 use crate::metrics::{AlwaysListed, Labelled, Metrics};
@@ -45,6 +46,9 @@ impl Findings {
             "1 if /health says ok",
             ConstGauge::new(u64::from(self.troubles().is_empty())),
         );
+        let build =
+            [("version", keel_wire::RELEASE.to_owned()), ("wire_version", keel_wire::VERSION.to_string())];
+        page.register("build", "The version of Keel that this server runs", Info::new(build));
         self.of_seats(&mut page);
         self.of_holdings(&mut page);
         metrics.register(&mut page);

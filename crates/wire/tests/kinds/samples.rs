@@ -240,5 +240,10 @@ pub fn report() -> Report {
 pub fn holdings() -> Holdings {
     let held =
         HeldRing { ring: RING, served: Some((HEIGHT, TIME)), copy: Some(Copying { bytes: 1, millis: 2 }) };
-    Holdings { clock: TIME, space: Some(Space { free: 3, total: 4 }), rings: vec![held] }
+    Holdings {
+        clock: TIME,
+        space: Some(Space { free: 3, total: 4 }),
+        rings: vec![held],
+        release: "1.2.3".into(),
+    }
 }

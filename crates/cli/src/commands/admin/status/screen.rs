@@ -1,6 +1,6 @@
 //! The status as a person reads it. A star marks what is only a server's own word.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use keel_admin::status::{Finding, Machine, Ring, Severity, Status};
 use keel_proof::RingId;
@@ -86,10 +86,13 @@ fn sites(servers: &[Machine]) -> String {
             here.iter().filter_map(|it| it.claimed.disk_used_percent.zip(it.claimed.disk_free_bytes)).max();
         let disk = fullest.map_or("-".into(), |(used, free)| format!("{used}%, {} free", size(free)));
         let seats: usize = here.iter().map(|server| server.seats).sum();
-        vec![site.to_owned(), up(true), up(false), seats.to_string(), disk]
+        let versions =
+            BTreeSet::from_iter(here.iter().filter_map(|server| server.claimed.version.as_deref()));
+        let versions = if versions.is_empty() { "-".into() } else { Vec::from_iter(versions).join(", ") };
+        vec![site.to_owned(), up(true), up(false), seats.to_string(), disk, versions]
     };
     words::columns(
-        &["SITE", "PRIMARIES UP", "SECONDARIES UP", "SEATS", "FULLEST DISK*"],
+        &["SITE", "PRIMARIES UP", "SECONDARIES UP", "SEATS", "FULLEST DISK*", "VERSION*"],
         sites.into_iter().map(row),
     )
 }
