@@ -5,6 +5,7 @@
 
 mod conditions;
 mod content;
+mod glossary;
 mod measured;
 mod page;
 mod percentiles;
@@ -80,8 +81,12 @@ struct Report {
 pub fn command(args: &Args) -> Result<()> {
     let history = History::load(&args.folders)?;
     let report = Report::of(&history, &RunInfo::read_all(&args.folders)?, args)?;
-    let tables = tables::of(&report);
+    let mut tables = tables::of(&report);
+    // A terminal shows the end of the output, where the summary is, and a page shows its start.
+    let glossary = glossary::of(&tables);
+    println!("{glossary}");
     tables.iter().filter(|table| !table.is_detail).for_each(|table| println!("{table}"));
+    tables.push(glossary);
 
     let whole = args.from_s.is_none() && args.until_s.is_none();
     let name = if whole { "report".into() } else { format!("report-{}-{}", report.from_s, report.until_s) };

@@ -147,3 +147,11 @@ fn leaders_replaced_before_the_run_are_counted_apart() {
     let phases = [told.preload_leader_changes, told.warmup_leader_changes, told.leader_changes];
     assert_eq!(phases.map(|changes| changes.len()), [2, 1, 1]);
 }
+
+#[test]
+fn a_report_explains_the_words_that_it_uses_and_no_others() {
+    let report = report(&saves("hamburg", |_| Some(70)), &RunInfo::default(), None);
+    let glossary = super::glossary::of(&super::tables::of(&report));
+    let explains = |word: &str| glossary.rows.iter().any(|row| row[0] == word);
+    assert!(["excess", "p99", "carried", "goodput"].into_iter().all(explains) && !explains("shaper"));
+}
