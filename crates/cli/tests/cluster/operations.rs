@@ -115,6 +115,11 @@ fn status_health_and_metrics_follow_a_restart_and_an_outage() {
     for name in alerts.filter(|word| word.starts_with("keel_")) {
         assert!(metrics.contains(&format!("# TYPE {name} ")), "an alert needs {name}");
     }
+    let version = env!("CARGO_PKG_VERSION");
+    assert!(metrics.contains(&format!("keel_build_info{{version=\"{version}\"")), "{metrics}");
+    let status = cluster.keel("ann", &["status", "--json"]).output().unwrap().stdout;
+    let status: serde_json::Value = serde_json::from_slice(&status).unwrap();
+    assert_eq!(status["servers"][0]["claimed"]["version"], version);
     assert!(metrics.contains("keel_ring_voting{ring=\"1\"} 1"), "{metrics}");
     assert!(metrics.contains("keel_events_total{what=\"chunk_damaged\"} 0"), "{metrics}");
 
