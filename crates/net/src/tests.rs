@@ -209,6 +209,23 @@ async fn garbage_and_silent_connections_keep_nobody_out() {
 }
 
 #[tokio::test]
+async fn a_crowd_is_accepted_no_faster_than_handshakes_are_made() {
+    let (cluster, listener) = Cluster::new();
+    let (release, held) = std::sync::mpsc::channel::<()>();
+    let (began, is_busy) = tokio::sync::oneshot::channel();
+    crate::haul::GREETER.as_ref().unwrap().spawn(async move { (began.send(()), held.recv()) });
+    is_busy.await.unwrap();
+    let ((server, _), mut crowd) = (cluster.serve(listener, None), Vec::new());
+    for _ in 0..3 * crate::accept::ACCEPTS_IN_A_ROW {
+        crowd.push(TcpStream::connect(&cluster.server(0).address).await.unwrap());
+    }
+    tokio::time::sleep(Duration::from_millis(20)).await;
+    assert!(server.meter().connections() <= crate::accept::ACCEPTS_IN_A_ROW);
+    drop(release);
+    assert_eq!(cluster.client().ask(1).await, Ok(message(1, 0)));
+}
+
+#[tokio::test]
 async fn an_oversized_or_malformed_frame_ends_only_its_own_connection() {
     let (cluster, listener) = Cluster::new();
     let _server = cluster.serve(listener, None);

@@ -6,10 +6,11 @@
 
 mod arriving;
 mod clients;
+mod handshakes;
 mod reader;
 mod turns;
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::HashMap;
 use std::convert::Infallible;
 use std::future::poll_fn;
 use std::net::SocketAddr;
@@ -30,6 +31,7 @@ use tokio_rustls::{TlsAcceptor, server::TlsStream};
 
 use self::arriving::Arriving;
 pub(crate) use self::clients::Clients;
+use self::handshakes::{Displaced, Handshakes};
 use self::reader::Reader;
 use self::turns::{Turns, in_turn};
 use crate::dial::{HANDSHAKE, IDLE, unused_for};
@@ -40,7 +42,10 @@ use crate::strands::STRANDS;
 use crate::wan::Path;
 use crate::{Buffers, Endpoint, Frame, LinkError, Meter, Refusal, Wan, frame, haul, padding, socket, tls};
 
-const HANDSHAKES: usize = 1024;
+/// After this many new connections, the handshakes' thread first does the work that it has.
+pub(crate) const ACCEPTS_IN_A_ROW: u64 = 32;
+/// How often to look for room for another handshake.
+const LOOK_AGAIN: Duration = Duration::from_millis(5);
 
 const BETWEEN_WARNINGS: Duration = Duration::from_secs(10);
 
@@ -92,8 +97,7 @@ pub(crate) struct Acceptor<I> {
     directory: Arc<RwLock<Arc<Directory>>>,
     wan: Option<Arc<dyn Wan>>,
     inbox: Arc<I>,
-    /// By the number of the connection, so oldest first.
-    handshakes: Mutex<BTreeMap<u64, Lease>>,
+    handshakes: Mutex<Handshakes>,
     servers: Arc<Servers>,
     clients: Arc<Clients>,
     arriving: Arriving,
@@ -132,11 +136,13 @@ impl<I: Inbox> Acceptor<I> {
 
     pub async fn run(self: Arc<Self>, listener: TcpListener) {
         for number in 0.. {
+            self.wait_for_room(number).await;
             match listener.accept().await {
                 Ok((stream, address)) => {
+                    let displaced = self.handshakes.lock().begin(Instant::now(), number);
                     let acceptor = Arc::clone(&self);
                     tokio::spawn(async move {
-                        let Err(error) = acceptor.attend(number, stream).await;
+                        let Err(error) = acceptor.attend(number, stream, displaced).await;
                         acceptor.log(address, &error);
                     });
                 }
@@ -145,6 +151,16 @@ impl<I: Inbox> Acceptor<I> {
                     sleep(Duration::from_millis(100)).await;
                 }
             }
+        }
+    }
+
+    /// Waits until one more handshake would not spoil those that are under way.
+    async fn wait_for_room(&self, number: u64) {
+        if number.is_multiple_of(ACCEPTS_IN_A_ROW) {
+            _ = haul::run(&haul::GREETER, async { Ok(()) }).await;
+        }
+        while !self.handshakes.lock().has_room(Instant::now()) {
+            sleep(LOOK_AGAIN).await;
         }
     }
 
@@ -162,9 +178,16 @@ impl<I: Inbox> Acceptor<I> {
         }
     }
 
-    async fn attend(self: &Arc<Self>, number: u64, stream: TcpStream) -> Result<Infallible, LinkError> {
+    async fn attend(
+        self: &Arc<Self>,
+        number: u64,
+        stream: TcpStream,
+        displaced: Displaced,
+    ) -> Result<Infallible, LinkError> {
         let _counted = self.meter.count_connection();
-        let (mut connection, key, greeting) = self.handshake(number, stream).await?;
+        let shaken = self.handshake(stream, displaced).await;
+        self.handshakes.lock().end(number);
+        let (mut connection, key, greeting) = shaken?;
         let hello = Hello::check(&greeting, &key, &self.directory.read());
         let hello = match hello {
             Ok(hello) => hello,
@@ -241,17 +264,9 @@ impl<I: Inbox> Acceptor<I> {
     /// Gives the dialer's key and its first frame.
     async fn handshake(
         &self,
-        number: u64,
         stream: TcpStream,
+        displaced: Displaced,
     ) -> Result<(Connection, PublicKey, Vec<u8>), LinkError> {
-        let (lease, displaced) = oneshot::channel();
-        {
-            let mut handshakes = self.handshakes.lock();
-            handshakes.insert(number, lease);
-            if handshakes.len() > HANDSHAKES {
-                handshakes.pop_first();
-            }
-        }
         let (tls, stream) = (self.tls.clone(), stream.into_std()?);
         let steps = haul::run(&haul::GREETER, async move {
             let mut connection = tls.accept(socket::prepare(TcpStream::from_std(stream)?)?).await?;
@@ -259,12 +274,10 @@ impl<I: Inbox> Acceptor<I> {
             let greeting = frame::read(&mut connection, GREETING_BYTES).await?;
             Ok((connection, key, greeting))
         });
-        let shaken = tokio::select! {
+        tokio::select! {
             shaken = timeout(HANDSHAKE, steps) => shaken.unwrap_or(Err(LinkError::TimedOut)),
             _ = displaced => Err(LinkError::TimedOut),
-        };
-        self.handshakes.lock().remove(&number);
-        shaken
+        }
     }
 
     async fn converse(
