@@ -352,6 +352,11 @@ fn the_followers_of_an_idle_ring_ask_seldom_and_still_leave_a_parent_that_hides_
     world.save("a", b"first");
     assert!(world.is_current(child), "it has kept its seat");
     world.run(ms(4000));
+    world.sent.clear();
+    while !world.sent.iter().any(|sent| asks(&sent)) {
+        world.run(ms(10));
+    }
+    world.run(ms(200));
     world.silence(&[parent]);
     world.save("a", b"second");
     world.run(ms(2500));
