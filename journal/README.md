@@ -33,6 +33,7 @@ Then come the problem, the options, the figures, and our wrong guesses. Those ar
 - [Moving large files](moving-large-files.md): one uplink, seven members
 - [Syncing a folder](syncing-a-folder.md): which side changed, and links that lead outside
 - [The S3 gateway](the-s3-gateway.md): why the ring, and not the gateway, keeps the rules of versions, uploads and retries
+- [A site in the browser](a-site-in-the-browser.md): a cookie on a shared machine, and a binary that installs anywhere
 
 **The disk**
 - [The Merkle map](the-merkle-map.md), and [the map on disk](the-map-on-disk.md): how wide a node is, and where it is kept

@@ -117,7 +117,7 @@ fn card(account: &Account, project: &Project, access: &Access) -> Markup {
                 }
             }
             @if let Access::Granted(_, ledger) = access {
-                span { (count(ledger.files, "file")) ", " (size(ledger.live_bytes)) }
+                span { (count(ledger.files, "item")) ", " (size(ledger.live_bytes)) }
                 @if let Some(quota) = ledger.settings.quota {
                     progress value=(ledger.bytes()) max=(quota) aria-label="Quota used" {}
                     span.faint { (size(ledger.bytes())) " of " (size(quota)) " used, with old versions" }

@@ -1,0 +1,60 @@
+# A site in the browser, and a program that installs anywhere
+
+**Decided:** `keel web` renders its pages in the client, behind a token and a cookie that is confined to a secret path. The packages hold one binary, linked against glibc 2.17.
+**Status:** holds.
+**Code:** `crates/web/` (`guard.rs` has the security rules), `crates/http/`, `crates/xtask/src/dist/`.
+
+Tried as a new user would try it, Keel needed a Rust compiler and a terminal, and its binary had 154 MB.
+
+## Who verifies
+
+| option | why not |
+|---|---|
+| a site on the servers | The browser would take a server's word, which is what Keel exists to avoid. |
+| the verifier in the browser, as WebAssembly | A browser cannot open Keel's connections, and whoever served the verifier could change it. |
+| a site served by the user's own client | Chosen. It is trusted exactly as the S3 gateway is, and the two share their listener. |
+
+We weighed these on paper, and built only the last. The pages are rendered with `maud`, which escapes by default and is checked by the compiler. About 200 lines of
+script do what HTML cannot: upload with progress, and swap in the live parts of the cluster's page. They fetch the same page that a reload would, so no second API needs guarding.
+
+## A cookie on a shared machine
+
+Researchers will run this on a login node, where other people can listen on other ports of `127.0.0.1`. Browsers keep script and storage apart by port, but not cookies. So with the usual cookie, one visit to a neighbour's
+notebook hands the neighbour the session. `SameSite` does not help, because every port of a host is the same site.
+
+| option | its flaw |
+|---|---|
+| the token in every address | It shows in each screenshot and each copied link. |
+| the token in the page's storage, sent as a header | A link, an image and a download cannot send a header, so every page would need script, and files would need signed addresses. |
+| a cookie whose `Path` is a secret prefix | Chosen. A neighbour who sees the address over a shoulder, and also lures the user to their port, gets the session. Neither is enough alone. |
+
+The prefix is a hash of the token, so bookmarks last. The cookie is new at each start, so it is worthless to someone who takes the port while the site is down. Such a squatter does learn
+the prefix from a bookmark, and could show a false form that asks for the token. Only HTTPS prevents that.
+
+For the same reason a change needs `Sec-Fetch-Site: same-origin`, or an `Origin` that is the host. A test in Chromium attacks from another port, and is even told the prefix.
+
+## Paths in addresses
+
+A path in Keel may hold `..`. In an address's path a browser resolves that, even when it is escaped, so a link to a stored file could lead to any other page. Paths therefore go in the query.
+
+## The cluster's page
+
+It shows the judgement of `keel status`, which moved into `crates/admin/` for this, so the two cannot disagree. One monitor serves all viewers. For waits we first thought of the servers' histograms, but those are served on each
+server's own loopback address, and are only that server's word. The page times its own requests instead.
+
+**A wrong guess.** We expected the monitor's fresh reads to catch any lying cache at its site. The test with a lying cache passed once, and then waited 120 s in vain. A site's fresh readers of the catalog all go to the same
+secondary, on purpose, and the liar was the other one. A client does draw its secondary at random for reads that may be stale, but only once. So the monitor now makes one such read a second with a new client. The test was not changed.
+
+## The binary
+
+| build, stripped | size | time to build, on a busy machine |
+|---|---|---|
+| thin LTO | 34.5 MB | 3 min |
+| fat LTO, in one codegen unit | 26.8 MB | 8 min |
+
+Only `cargo xtask dist` pays for that, through a profile of its own. We kept unwinding and the overflow checks, so that the packaged server behaves as the tested one does. We did not measure its speed against the release profile's.
+
+A binary that is linked in the ordinary way needs the glibc of the machine that built it, and a login node's is often years older. Linking glibc statically would still load the host's modules for name lookups, which must match it. Linking with
+musl would give up those modules, and change the C library under a server that was measured with glibc. So Zig's linker, which pip can install at a pinned version, links against glibc 2.17. `objdump -T` shows no newer symbol.
+The wheel is packed from the same tree as the tarball, and not by maturin, so all three packages hold the same bytes.
+
