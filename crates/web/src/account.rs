@@ -1,6 +1,6 @@
 //! One user of the site, and the project or file that a request of theirs names.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use axum::extract::{FromRequestParts, Path, Query, Request, State};
 use axum::http::request::Parts;
@@ -21,6 +21,8 @@ pub struct Account {
     pub keeper: Arc<Keeper>,
     pub recency: Recency,
     pub credentials: Credentials,
+    /// The name under which the user is enrolled, once the catalog has told it.
+    pub name: OnceLock<String>,
     /// Shared by all accounts.
     pub monitor: Arc<Monitor>,
 }
@@ -41,6 +43,13 @@ struct TargetQuery {
 }
 
 impl Account {
+    /// The pages do without the name if the catalog does not answer.
+    pub async fn learn_name(self: Arc<Self>) {
+        if let Ok(Some(enrolment)) = self.user.enrolment(Recency::NEVER_BACKWARD).await {
+            self.name.get_or_init(|| enrolment.name);
+        }
+    }
+
     pub fn links(&self) -> Links<'_> {
         Links::under(self.credentials.prefix())
     }

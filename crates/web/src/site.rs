@@ -2,7 +2,7 @@
 
 use std::io;
 use std::net::SocketAddr;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use axum::Router;
@@ -64,13 +64,23 @@ impl Site {
             let user = client.user(theirs.key().clone());
             let user = options.patience.map_or(user.clone(), |patience| user.with_patience(patience));
             let keeper = Keeper::new(theirs.clone(), user.clone())?;
-            let monitor = Arc::clone(&monitor);
-            accounts.push(Arc::new(Account { user, keeper, recency: options.recency, credentials, monitor }));
+            let (name, monitor) = (OnceLock::new(), Arc::clone(&monitor));
+            accounts.push(Arc::new(Account {
+                user,
+                keeper,
+                recency: options.recency,
+                credentials,
+                name,
+                monitor,
+            }));
         }
 
         let url = listener.url().to_owned();
         let tokens = accounts.iter().map(|account| account.credentials.token().to_owned()).collect();
         let mut tasks = JoinSet::new();
+        for account in &accounts {
+            tasks.spawn(Arc::clone(account).learn_name());
+        }
         tasks.spawn(listener.serve(TowerToHyperService::new(routes(accounts))));
         tasks.spawn(async move { monitor.run().await });
         tasks.spawn(async move { client.warm(&[]).await });

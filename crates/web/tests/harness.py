@@ -89,6 +89,7 @@ class Browser(webdriver.Chrome):
         options.add_argument("--no-proxy-server")
         if os.geteuid() == 0:
             options.add_argument("--no-sandbox")
+        options.accept_insecure_certs = True
         options.add_experimental_option("prefs", {"download.default_directory": str(downloads)})
         options.set_capability("goog:loggingPrefs", {"browser": "SEVERE"})
         super().__init__(options, webdriver.ChromeService(shutil.which("chromedriver")))

@@ -1,7 +1,8 @@
-"""The site works with a keyboard, and on a phone."""
+"""The site works with a keyboard, on a phone, and from a lab's gateway."""
 
 import json
 
+import trustme
 from selenium.webdriver import Keys
 
 from harness import eventually
@@ -46,3 +47,22 @@ def test_every_page_fits_a_phone_and_names_its_controls(cluster, browser, projec
             .map((it) => it.outerHTML)"""
         assert browser.execute_script(nameless) == []
     browser.execute_cdp_cmd("Emulation.clearDeviceMetricsOverride", {})
+
+
+def test_a_labs_site_serves_each_member_over_https(cluster, browser, tmp_path):
+    cy, pem = cluster.enrol("cy", tmp_path), tmp_path / "lab.pem"
+    trustme.CA().issue_cert("127.0.0.1").private_key_and_cert_chain_pem.write_to_path(pem)
+    own, theirs = cluster.web("--tls-cert", pem, "--tls-key", pem, "--user", cy, users=2)
+    browser.get(own)
+    browser.shows("Owner")
+    own_page = browser.current_url
+    assert own_page.startswith("https://") and "token" not in own_page
+    assert [cookie["secure"] for cookie in browser.get_cookies()] == [True]
+
+    browser.get(theirs)
+    browser.shows("No project here is open to you")
+    eventually("the user's name", lambda: browser.refresh() or "cy" in browser.text(".place"))
+    browser.press("Sign out")
+    browser.shows("Sign in")
+    browser.get(own_page)
+    browser.shows("Owner")

@@ -63,6 +63,7 @@ pub fn page(account: &Account, section: Section, title: &str, main: Markup) -> M
             }
         }
         span.place {
+            @if let Some(user) = account.name.get() { (name(user)) " · " }
             (printable(&directory.founding.name))
             ", from "
             (printable(&directory.site_name(client.site())))
