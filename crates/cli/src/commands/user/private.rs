@@ -204,7 +204,10 @@ pub async fn describe(desk: &Desk, name: &str, project: ProjectId, line: &mut Li
         ));
     }
     for user in with_rights.iter().filter(|user| !now.holders.contains_key(user)) {
-        rows.push(("warning", format!("{user:.8} has a right, but not the key; `keel share` hands it over")));
+        rows.push((
+            "warning",
+            format!("{user:.8} has a right, but not the key; share only with a key that you have checked"),
+        ));
     }
     if recovery_keys(&now) == 0 {
         rows.push(("warning", format!("no recovery key; `keel project recovery-key {name} FILE` makes one")));
