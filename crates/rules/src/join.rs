@@ -52,8 +52,11 @@ impl Execution {
         let mut next = Committee { members, ..current.successor(self.view) };
         require(next.check_shape().is_ok(), Refusal::Invalid)?;
 
-        // Whoever leads now goes on leading, if it stays. Otherwise the home does.
-        let leader = next.member(current.leader(self.view).server).unwrap_or(&next.members[0]);
+        // Whoever leads now goes on leading, if it stays. Otherwise the nearest to the home of those who stay does.
+        // A joiner is the last to learn that the epoch has begun, and would be deposed before its first block.
+        let first_to_stay = next.members.iter().find(|member| current.member(member.server).is_ok());
+        let leader =
+            next.member(current.leader(self.view).server).ok().or(first_to_stay).unwrap_or(&next.members[0]);
         let mut views = (0..next.members.len() as u64).map(|ahead| View(self.view.0.saturating_add(ahead)));
         next.first_view = views.find(|view| next.leader(*view) == leader).unwrap_or(self.view);
         self.successors.push(next);

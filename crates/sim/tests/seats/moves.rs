@@ -40,6 +40,26 @@ fn the_leaders_seats_move_under_load_and_its_data_goes_with_them() {
 }
 
 #[test]
+fn a_leaders_seat_moves_with_no_complaint_and_the_joiner_comes_to_lead() {
+    for faults in [1, 2] {
+        let mut sim = cluster(faults, [1]);
+        keep_saving(&mut sim, &[100], |sim| sim.now() > secs(5));
+        let job = begin_replacing(&mut sim, servers([1]));
+        let over = |sim: &mut Sim| sim.finish(&job, Duration::ZERO).map(Result::unwrap).is_some();
+        println!("f = {faults}: the longest wait was {:?}", keep_saving(&mut sim, &[100], over));
+        let (joiner, end) = (sim.shape.spare(0), sim.now() + secs(30));
+        println!(
+            "then {:?}",
+            keep_saving(&mut sim, &[100], |sim| sim.leader(RING) == joiner || sim.now() > end)
+        );
+        assert_eq!(sim.leader(RING), joiner);
+        for complaint in [RareEvent::ComplainedLeaderGone, RareEvent::ComplainedLeaderLate] {
+            assert_eq!(sim.rare.get(&complaint), None);
+        }
+    }
+}
+
+#[test]
 fn no_seat_is_taken_until_the_joiner_has_the_large_content() {
     let mut sim = cluster(1, [2]);
     let joiner = sim.shape.spare(0);
