@@ -42,9 +42,27 @@ numbers of primaries. The groups of the founding dissolve as a result, so a prim
   in 70 s. In the model, with each ring's rate off by up to half in each period, the planner made 1,836 decisions in two hours. With rates averaged
   over six periods it makes 10 or fewer.
 - *A seat that weighs under an eighth of the gap is not worth moving.* Then a server with a dozen equal rings never gives one to an empty neighbour.
-  The least weight is now the lesser of that and the server's average seat.
+  The least weight is now the lesser of that and the server's average seat. Our first mend left out of that average the seats that the server was about
+  to get, so a server that was to receive a hot ring gave away a dozen idle ones: 161 decisions in one run, most of them useless.
+- *Moving before splitting relieves a hot ring sooner.* A move of an overloaded ring took up to 52 s, and the ring could not split meanwhile. Splits
+  now come first, and expire after five periods so that a ring which cannot split yet still moves.
+- *A move of the leader's seat is one handover.* The joiner was to lead the new epoch. It is the last to learn of that epoch, 200 ms after the
+  old leader in the simulator, and was deposed in the runs that we traced. Taking it to be fit from the handover on only changed the complaint from "silent" to "late". A member that stays now leads
+  first, and hands over to the joiner once that has caught up. The longest save across such a move fell from 509 ms to 298 ms (simulated, f = 1).
 - *A decision's proof can hold the catalog's successions as they are.* A succession can hold a mandate, so the message type became recursive, and one
   frame could have overflowed any server's stack as it was decoded. A review found it by reading, a quarter of an hour after it went in. The successions now stay encoded.
+
+## A project that outgrows its leader's link
+
+To make one group's limit small enough for one machine, each of 32 primaries got a link of 40 Mbit/s. A leader then sends about 145 saves of 4 KiB a second
+to six members. The machine was crowded, so the waits of these runs mean little.
+
+| the hot project's saves a second | what happened |
+|---|---|
+| 350 from the start, before the last three mends above | The ring collapsed before it had spread: about 80 answers a second, and 10 to 20 copies sent by clients for each. Its copies crawled over the same full link. 25,074 saves got no answer. |
+| 100, then 200 from 50 s, then 300 from 90 s, before the last mend | Every save was answered. The ring had split by 16 s, its parts were led by all four primaries of its home by 49 s, and it ended as 10 rings. |
+
+So balancing keeps up with load that grows, if the policy's limit is well below what a group holds. We have not shown that it rescues a ring that is already far beyond that.
 
 ## Hot files
 
@@ -59,5 +77,6 @@ guess at a safe share of one core, and was not tuned.
 ## Left undone
 
 - A split goes by the number of files. A ring whose updates all go to new names at one end is not relieved.
+- Seats are moved and never swapped. In the model, the busiest primary of a site ended up to 14% above the mean.
 - Rings never merge, and never return to a site that has come back.
 - The leader's seat counts twice. That factor is a guess.

@@ -23,4 +23,8 @@ fn a_signed_policy_replaces_a_dead_primary_once_it_is_resumed() {
         status().lines().any(|line| line.contains("move from bergen-primary") && line.ends_with("done"))
     });
     writers.audit();
+
+    eventually("every ring has replaced it", || !status().contains("under way"));
+    succeeds(&mut keel("admin replace bergen-primary --yes"));
+    assert!(succeeds(&mut keel("admin balance show")).contains("give no seat to bergen-primary"));
 }

@@ -6,6 +6,7 @@ use anyhow::{Context, Result};
 use bytesize::ByteSize;
 use keel_admin::balance::{decisions, new_policy};
 use keel_client::Recency;
+use keel_proof::ServerId;
 use keel_proof::balance::{Limits, Policy};
 use keel_proof::catalog::Record;
 
@@ -77,20 +78,23 @@ pub async fn run(console: &Console, command: &Command) -> Result<()> {
     Ok(())
 }
 
-/// Or the catalog would give a drained server new seats.
-pub async fn except(console: &Console, servers: &[keel_proof::ServerId]) -> Result<()> {
-    let Some(mut policy) = console.directory().policy_in_force().cloned() else { return Ok(()) };
-    let is_primary = |id: &_| console.directory().primaries().any(|server| server.id == *id);
-    let new =
-        Vec::from_iter(servers.iter().copied().filter(is_primary).filter(|it| policy.except.insert(*it)));
-    if !new.is_empty() {
-        publish(console, policy).await?;
-        let names = console.directory().server_names(new);
-        say!(
-            "The policy for balancing now gives no seat to {names}; `keel admin balance set --except` changes that."
-        );
+/// Keeps the catalog from giving new seats to servers that are being drained. The drain goes on even if this fails.
+pub async fn except(console: &Console, servers: &[ServerId]) {
+    let Some(mut policy) = console.directory().policy_in_force().cloned() else { return };
+    let primaries = console.directory().primaries().map(|server| server.id);
+    let new = Vec::from_iter(primaries.filter(|id| servers.contains(id) && policy.except.insert(*id)));
+    if new.is_empty() {
+        return;
     }
-    Ok(())
+    let names = console.directory().server_names(new);
+    match publish(console, policy).await {
+        Ok(()) => {
+            say!("Balancing now gives no seat to {names}; `keel admin balance set --except` changes that.")
+        }
+        Err(error) => {
+            eprintln!("keel: balancing may give seats to {names} again; run this once more later: {error}")
+        }
+    }
 }
 
 /// Names the catalog's present committee, which keeps the proofs of its decisions short.

@@ -8,7 +8,7 @@ use keel_admin::{Error, Move, Progress, Stage, Survey};
 use keel_proof::{Directory, ServerId};
 
 use super::console::Console;
-use super::words;
+use super::{balance, words};
 use crate::commands::user::show::size;
 
 /// Between two lines on one copy.
@@ -41,10 +41,7 @@ pub async fn replace(console: &Console, args: &Replace) -> Result<()> {
                 eprintln!("keel: {refusal}; planning again without it");
                 unwilling.extend(console.servers(std::slice::from_ref(server))?);
             }
-            _ => {
-                result?;
-                return super::balance::except(console, &leavers).await;
-            }
+            _ => return result,
         }
     }
 }
@@ -66,7 +63,7 @@ async fn replace_by_plan(console: &Console, mut survey: Survey, leavers: &[Serve
         say!("{name} was drained, but no other server can take these seats. Name it too to keep it empty.");
     }
     if stuck == 0 || !moves.is_empty() {
-        carry_out(console, &moves).await?;
+        carry_out(console, &moves, leavers).await?;
     }
     ensure!(stuck == 0, "{stuck} rings could not be moved");
     Ok(())
@@ -78,7 +75,7 @@ pub async fn rebalance(console: &Console, args: &Rebalance) -> Result<()> {
     for name in joiners_among(console, &survey.drained(), &moves) {
         say!("{name} was drained, and gets seats again. `--except {name}` keeps it empty.");
     }
-    carry_out(console, &moves).await
+    carry_out(console, &moves, &[]).await
 }
 
 fn joiners_among(console: &Console, servers: &[ServerId], moves: &[Move]) -> Vec<String> {
@@ -96,9 +93,11 @@ pub async fn announce(console: &Console) -> Result<()> {
     Ok(())
 }
 
-async fn carry_out(console: &Console, moves: &[Move]) -> Result<()> {
+/// The servers in `drained` are to stay empty.
+async fn carry_out(console: &Console, moves: &[Move], drained: &[ServerId]) -> Result<()> {
     if moves.is_empty() {
         say!("No seat has to move.");
+        balance::except(console, drained).await;
         return announce(console).await;
     }
     let directory = console.directory();
@@ -108,6 +107,7 @@ async fn carry_out(console: &Console, moves: &[Move]) -> Result<()> {
     let copies = Vec::from_iter(moves.iter().flat_map(|it| it.seating.joiners().map(|_| it.bytes)));
     let (seats, bytes) = (copies.len(), size(copies.into_iter().fold(0, u64::saturating_add)));
     console.confirm(&format!("Copy {bytes} for {seats} seats?"))?;
+    balance::except(console, drained).await;
     console.operator.carry_out(&console.keyring, moves, ticker(directory)).await?;
     say!("Done: all {seats} new members vote, and have all their rings' content.");
     Ok(())
