@@ -22,6 +22,9 @@ A ring has to check a decision knowing only the cluster's id, and so does a clie
 committee, and a mandate carries the policy, the catalog's epochs since, and a certified proof of the decision. All the code that takes an
 administrators' order then takes a decision unchanged.
 
+Every server follows the catalog, and so runs the planner once for each report. With 256 primaries and 513 rings a step of the model takes about 7 ms,
+on a crowded machine. It took 30 ms when the planner looked through all rings for each pair of servers.
+
 ## What counts as load
 
 The members' own counts of requests were there already. They include refused requests, which any stranger can send. So each head now

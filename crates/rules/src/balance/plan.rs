@@ -100,7 +100,7 @@ impl<'a> Plan<'a> {
     fn replacement(&self, ring: RingId, site: SiteId) -> Option<&'a Server> {
         let members = self.seats[&ring].iter().copied().chain(sitters_of(self.committees[&ring]));
         let taken = Vec::from_iter(members.map(|member| member.site));
-        let weights = self.weights();
+        let seats = self.seats_by_server();
         let suitable = self.situation.directory.primaries().filter(|server| {
             (server.site == site || !taken.contains(&server.site)) && self.may_join(server.id, ring)
         });
@@ -110,54 +110,47 @@ impl<'a> Plan<'a> {
         // A server that is busy copying is waited for. It is no reason to put the seat further away.
         let free =
             best.into_iter().filter(|server| rank(server) == nearest && self.is_free_to_copy(server.id));
-        free.min_by_key(|server| weights.get(&server.id))
+        free.min_by_key(|server| total(&seats[&server.id]))
     }
 
     /// Relieves the most loaded server that can be relieved.
     fn move_one_seat(&mut self) -> Option<()> {
-        let weights = self.weights();
-        let mut servers = Vec::from_iter(self.situation.directory.primaries());
-        servers.sort_by_key(|server| Reverse(weights[&server.id]));
-        let (ring, leaver, joiner) =
-            servers.iter().filter(|it| !self.agreed.is_silent(it.id)).find_map(|leaver| {
-                let mut neighbours = servers.iter().rev().filter(|other| other.site == leaver.site);
-                neighbours.find_map(|joiner| {
-                    let (high, low) = (weights[&leaver.id], weights[&joiner.id]);
-                    let gap = high.checked_sub(low).filter(|gap| *gap >= LEAST_GAP.max(high / 8))?;
-                    Some((self.best_to_move(leaver, joiner.id, gap)?, leaver.id, *joiner))
-                })
-            })?;
+        let seats = self.seats_by_server();
+        let primaries = self.situation.directory.primaries();
+        let mut servers = Vec::from_iter(primaries.map(|server| (server, total(&seats[&server.id]))));
+        servers.sort_by_key(|(_, weight)| Reverse(*weight));
+        let (ring, leaver, joiner) = servers.iter().find_map(|&(leaver, high)| {
+            let seats = &seats[&leaver.id];
+            let movable = Vec::from_iter(seats.iter().filter(|(ring, _)| self.may_move(*ring, leaver)));
+            let mut neighbours = servers.iter().rev().filter(|(other, _)| other.site == leaver.site);
+            neighbours.find_map(|&(joiner, low)| {
+                let gap = high.checked_sub(low).filter(|gap| *gap >= LEAST_GAP.max(high / 8))?;
+                // Rule B5. A seat that is small beside both the gap and the leaver's other seats is not worth an epoch.
+                let least = high.checked_div(seats.len() as u64)?.min(gap / 8);
+                let helpful = movable.iter().filter(|(ring, weight)| {
+                    (least..=gap / 4 * 3).contains(weight)
+                        && self.is_free_to_copy(joiner.id)
+                        && self.may_join(joiner.id, *ring)
+                });
+                let (ring, _) = helpful.min_by_key(|(_, weight)| weight.abs_diff(gap / 2))?;
+                Some((*ring, leaver.id, joiner))
+            })
+        })?;
         self.reseat(ring, leaver, joiner, Reason::UnevenLoad);
         Some(())
     }
 
-    /// The leaver's seat whose weight is nearest to half the gap. Rule B5.
-    fn best_to_move(&self, leaver: &Server, joiner: ServerId, gap: u64) -> Option<RingId> {
-        let seats = Vec::from_iter(self.seats.iter().filter_map(|(ring, sitters)| {
-            let place = sitters.iter().position(|sitter| sitter.server == leaver.id)?;
-            Some((*ring, self.weight(*ring, place)))
-        }));
-        // A seat that is small beside both the gap and the leaver's other seats is not worth an epoch.
-        let total = seats.iter().map(|(_, weight)| *weight).fold(0, u64::saturating_add);
-        let least = total.checked_div(seats.len() as u64)?.min(gap / 8);
-        let helpful = seats.into_iter().filter(|(ring, weight)| {
-            (least..=gap / 4 * 3).contains(weight)
-                && self.committees[ring].member(leaver.id).is_ok()
-                && self.may_move(*ring, leaver.site)
-                && self.may_join(joiner, *ring)
-                && self.is_free_to_copy(joiner)
-        });
-        helpful.min_by_key(|(_, weight)| weight.abs_diff(gap / 2)).map(|(ring, _)| ring)
-    }
-
-    fn may_move(&self, ring: RingId, site: SiteId) -> bool {
+    fn may_move(&self, ring: RingId, leaver: &Server) -> bool {
         let has_place = match self.chosen.get(&ring) {
             Some(reason) => {
                 *reason == Reason::UnevenLoad && self.joiners(ring).count() < self.most_leavers(ring)
             }
-            None => self.is_settled(ring) && self.has_place(&[Reason::UnevenLoad, Reason::DeadServer]),
+            None => self.has_place(&[Reason::UnevenLoad, Reason::DeadServer]) && self.is_settled(ring),
         };
-        has_place && !self.history.rings[&ring].resting.contains_key(&site)
+        has_place
+            && self.committees[&ring].member(leaver.id).is_ok()
+            && !self.agreed.is_silent(leaver.id)
+            && !self.history.rings[&ring].resting.contains_key(&leaver.site)
     }
 
     fn split(&mut self) {
@@ -249,17 +242,16 @@ impl<'a> Plan<'a> {
         self.chosen.insert(ring, reason);
     }
 
-    /// The sum of the weights of each primary's seats.
-    fn weights(&self) -> BTreeMap<ServerId, u64> {
-        let mut weights =
-            BTreeMap::from_iter(self.situation.directory.primaries().map(|server| (server.id, 0u64)));
-        for (ring, seats) in &self.seats {
-            for (place, sitter) in seats.iter().enumerate() {
-                let sum = weights.entry(sitter.server).or_default();
-                *sum = sum.saturating_add(self.weight(*ring, place));
+    /// Each primary's seats, with their weights.
+    fn seats_by_server(&self) -> BTreeMap<ServerId, Vec<(RingId, u64)>> {
+        let mut seats =
+            BTreeMap::from_iter(self.situation.directory.primaries().map(|server| (server.id, Vec::new())));
+        for (ring, sitters) in &self.seats {
+            for (place, sitter) in sitters.iter().enumerate() {
+                seats.entry(sitter.server).or_default().push((*ring, self.weight(*ring, place)));
             }
         }
-        weights
+        seats
     }
 
     /// Of the seat at this place in the ring's order.
@@ -301,4 +293,8 @@ impl<'a> Plan<'a> {
 
 fn sitters_of(committee: &Committee) -> Vec<Sitter> {
     committee.members.iter().copied().map(Sitter::from).collect()
+}
+
+fn total(seats: &[(RingId, u64)]) -> u64 {
+    seats.iter().map(|(_, weight)| *weight).fold(0, u64::saturating_add)
 }
