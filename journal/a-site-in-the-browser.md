@@ -58,3 +58,12 @@ A binary that is linked in the ordinary way needs the glibc of the machine that 
 musl would give up those modules, and change the C library under a server that was measured with glibc. So Zig's linker, which pip can install at a pinned version, links against glibc 2.17. `objdump -T` shows no newer symbol.
 The wheel is packed from the same tree as the tarball, and not by maturin, so all three packages hold the same bytes.
 
+## How the packages were tried
+
+Each was installed in a new Debian 12 root with no network, and ran `keel demo`, a save, a read and `man`. The tarball and the wheel were installed by a user without root. The Debian package was also installed in a virtual
+machine under systemd, where it ran one server of four and both gateways, through a reinstall, a restart and a purge. No machine with an older glibc was tried, and the container recipe was not run.
+
+The virtual machine was emulated in software, and so very slow. With four processors its idle cluster kept changing leaders and answered nothing. With eight it worked, but each idle ring certified about six heads a second
+in place of one. The same binary idles normally on real processors. We have not found out why slowness makes empty heads.
+
+`lintian` objects that the package has no Debian changelog and no real maintainer's address, and that its scripts call `systemctl` directly.

@@ -180,3 +180,15 @@ fn stored_bytes_are_served_inert_and_by_range() {
     assert_eq!(get(&["Range: bytes=10-"]), "200 0123456789");
     assert_eq!(get(&["Range: bytes=7-", "If-Range: \"another\""]), "200 0123456789");
 }
+
+#[test]
+fn the_first_page_lists_projects_while_the_catalog_has_no_quorum() {
+    let cluster = Cluster::start();
+    // The demo project's ring has no member in Tokyo, so it keeps its quorum.
+    cluster.kill(&["tokyo-primary", "miami-primary", "seattle-primary"]);
+    let site = Site::start(&cluster, &[]);
+    let Session { prefix, cookie } = site.sign_in(0);
+    let page = site.ask(&format!("GET {prefix}/projects"), &[&cookie], "");
+    assert_eq!(page.status, 200, "{}", page.body);
+    assert!(page.body.contains("/projects/demo") && page.body.contains("may be missing"), "{}", page.body);
+}

@@ -6,11 +6,12 @@ use std::time::Duration;
 use axum::extract::{Query, State};
 use futures_util::future::join_all;
 use keel_admin::words::size;
-use keel_client::{Error, printable};
+use keel_client::{Class, Error, Recency, printable};
 use keel_proof::catalog::Project;
 use keel_proof::{Ledger, Right};
 use maud::{Markup, html};
 use serde::Deserialize;
+use tokio::time::timeout;
 
 use super::frame::{Section, page};
 use super::parts::{self, Icon, count, icon};
@@ -35,12 +36,12 @@ pub struct Search {
 enum Access {
     Granted(Right, Ledger),
     Denied,
-    Unknown,
+    Unknown(Error),
 }
 
 pub async fn projects(State(account): State<Arc<Account>>, Query(search): Query<Search>) -> Result<Markup> {
     let (client, links) = (account.user.client(), account.links());
-    let mut all = client.projects(account.recency).await?;
+    let (mut all, is_current) = list(&account).await?;
     all.retain(|project| project.name.contains(&search.name.trim().to_lowercase()));
     // Those that the user created or has opened before come first.
     all.sort_by_key(|it| it.owner != account.user.key() && client.known_project(&it.name).is_none());
@@ -65,6 +66,9 @@ pub async fn projects(State(account): State<Arc<Account>>, Query(search): Query<
             button.primary popovertarget="new-project" { (icon(Icon::Plus)) "New project" }
         }
         (new_project(&account))
+        @if !is_current {
+            p.notice.warn { "The catalog did not answer in time, so new projects may be missing here." }
+        }
         @if open.is_empty() {
             p.card.empty {
                 "No project here is open to you. Create one, or ask an owner to share theirs with your key: "
@@ -93,17 +97,28 @@ pub async fn projects(State(account): State<Arc<Account>>, Query(search): Query<
     Ok(page(&account, Section::Projects, "Projects", main))
 }
 
+/// All projects, and whether the list is as recent as was wanted. Projects work while the catalog has no quorum, so any
+/// copy of the catalog is better than no page.
+async fn list(account: &Account) -> Result<(Vec<Project>, bool), Error> {
+    let client = account.user.client();
+    match timeout(PATIENCE, client.projects(account.recency)).await {
+        Ok(Ok(projects)) => Ok((projects, true)),
+        _ => Ok((client.projects(Recency::NEVER_BACKWARD).await?, false)),
+    }
+}
+
 async fn access(account: &Account, project: &Project) -> Access {
     let user = account.user.with_patience(PATIENCE);
     let read = async {
         let Some(right) = user.right(project.id, account.recency).await? else { return Ok(Access::Denied) };
         Ok::<_, Error>(Access::Granted(right, user.ledger(project.id, account.recency).await?.value))
     };
-    read.await.unwrap_or(Access::Unknown)
+    read.await.unwrap_or_else(Access::Unknown)
 }
 
 fn card(account: &Account, project: &Project, access: &Access) -> Markup {
     let home = printable(&account.user.client().directory().site_name(project.home));
+    let sites = 3 * u64::from(project.faults) + 1;
     html! {
         a.card.project href=(account.links().project(&project.name).folder("")) {
             span.title {
@@ -122,10 +137,17 @@ fn card(account: &Account, project: &Project, access: &Access) -> Markup {
                     progress value=(ledger.bytes()) max=(quota) aria-label="Quota used" {}
                     span.faint { (size(ledger.bytes())) " of " (size(quota)) " used, with old versions" }
                 }
-            } @else {
-                span.warn { "Its servers did not answer in time" }
             }
-            span.faint { "At home in " (home) ", with copies at " (3 * u64::from(project.faults) + 1) " sites" }
+            @if let Access::Unknown(error) = access {
+                span.warn {
+                    @if error.class() == Class::Unavailable {
+                        "Its servers did not answer in time"
+                    } @else {
+                        (printable(&error.to_string()))
+                    }
+                }
+            }
+            span.faint { "At home in " (home) ", with copies at " (sites) " sites" }
         }
     }
 }

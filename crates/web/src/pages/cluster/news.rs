@@ -43,7 +43,7 @@ fn liar(snapshot: &Snapshot, id: ServerId, links: Links) -> Markup {
                     p {
                         "It sent this site "
                         (count(false_answers, "answer"))
-                        " that failed verification. Keel threw them away and asked elsewhere."
+                        " that failed verification. Keel threw that away, and asked elsewhere."
                     }
                     @if exhibits.is_empty() {
                         p.faint {
