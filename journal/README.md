@@ -33,6 +33,7 @@ Then come the problem, the options, the figures, and our wrong guesses. Those ar
 - [Moving large files](moving-large-files.md): one uplink, seven members
 - [Syncing a folder](syncing-a-folder.md): which side changed, and links that lead outside
 - [Private projects](private-projects.md): keys that no server vouches for, and the attack on the design
+- [S3 as tools expect it](s3-as-tools-expect-it.md): why rclone was slow, and who pays for an MD5
 - [The S3 gateway](the-s3-gateway.md): why the ring, and not the gateway, keeps the rules of versions, uploads and retries
 - [A site in the browser](a-site-in-the-browser.md): a cookie on a shared machine, and a binary that installs anywhere
 

@@ -1,10 +1,10 @@
 # Groups, caps, and a folder at a moment
 
-**Decided.** A group is a key that nobody holds, and it sits in a project's rights like any user's key. Every ring imports who is in
+**Decided:** a group is a key that nobody holds, and it sits in a project's rights like any user's key. Every ring imports who is in
 which group, as it imports revocations. The administrators' quota, the *cap*, is a second limit in the ledger, and their order
-itself divides it among a project's rings. The code is in `proof/src/group.rs`, `proof/src/state/rights.rs`, `rules/src/groups.rs`,
+itself divides it among a project's rings.
+**Status:** holds. **Code:** `proof/src/group.rs`, `proof/src/state/rights.rs`, `rules/src/groups.rs`,
 `rules/src/cap.rs` and `client/src/handle/{groups,people,past}.rs`.
-**Status:** holds.
 
 The problem came from trying Keel as a new user. A lab of 300 people needed 300 `keel share` commands for each project, each new
 student needed two administrators, and an owner could raise the only quota that there was. Only the chosen designs were built, so
@@ -49,6 +49,7 @@ even out the room again.
 
 A server shows an administrator the ledger of any project, and nothing else of it. The client does not accept a denial of that query,
 although the proof that the administrator is no member is sound: otherwise one lying secondary could hide a project's size.
+That had a side effect, found on rereading: `GetBucketVersioning` had learnt of a removed project from the denial, and so answered 200 to an administrator. It now asks for the right too.
 
 ## A folder at a moment
 

@@ -159,3 +159,11 @@ def test_a_body_of_unknown_length_that_is_cut_off_is_not_saved(user, bucket):
         user.request("PUT", f"/{bucket.name}/a", body=cut_off())
     bucket.put("b", noise(2 * MIB))
     assert bucket.keys() == ["b"]
+
+
+def test_a_bucket_that_was_removed_elsewhere_has_no_versioning(user, bucket):
+    """The demo's user is an administrator, whom a ring shows the ledger of any project."""
+    bucket.get_bucket_versioning()
+    user.run("keel", "project", "rm", bucket.name)
+    with refused("NoSuchBucket"):
+        bucket.get_bucket_versioning()

@@ -10,7 +10,7 @@ use axum::http::{HeaderMap, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use futures_util::{FutureExt, StreamExt, TryStreamExt, future};
 use headers::{AcceptRanges, ContentLength, ContentRange, ETag, HeaderMapExt, IfRange};
-use keel_client::{Error, Pick, Recency, User};
+use keel_client::{Error, Md5, Pick, Recency, User};
 use keel_proof::content::Content;
 use keel_proof::{Document, Key, Metadata, Version};
 use maud::Markup;
@@ -116,9 +116,11 @@ pub async fn latest(target: Target) -> Result<impl IntoResponse> {
 /// Saves the request's body. A body that is cut short is an error, and saves nothing.
 pub async fn upload(target: Target, Query(seen): Query<Seen>, body: Body) -> Result<Markup> {
     let (user, key) = (target.user(), &target.key);
-    let staged =
-        user.stage(key, StreamReader::new(body.into_data_stream().map_err(io::Error::other))).await?;
-    let request = user.prepare_staged(key, staged, seen.condition(), Metadata::new()).await?;
+    let mut md5 = Md5::default();
+    let bytes = body.into_data_stream().map_err(io::Error::other).inspect_ok(|bytes| md5.update(bytes));
+    let staged = user.stage(key, StreamReader::new(bytes)).await?;
+    let request =
+        user.prepare_staged(key, staged, seen.condition(), Metadata::from([md5.into_label()])).await?;
     let outcome = user.submit(&request).await?;
     Ok(pages::receipt(&target, outcome.saved()?, &outcome))
 }

@@ -1,5 +1,7 @@
 //! Groups and their managers, and the administrators' quotas.
 
+use keel_client::{Error, Recency};
+
 use crate::harness::Cluster;
 use crate::projects::Shell;
 
@@ -31,8 +33,8 @@ fn a_managers_invitee_uses_every_ring_of_the_groups_project_until_removed() {
     }
 }
 
-#[test]
-fn administrators_see_the_size_of_a_project_that_they_cannot_read_and_cap_it() {
+#[tokio::test(flavor = "multi_thread")]
+async fn administrators_see_the_size_of_a_project_that_they_cannot_read_and_cap_it() {
     let cluster = Cluster::start();
     let (administrator, owner) = (Shell::new(&cluster), Shell::stranger(&cluster));
     administrator.run(&format!("share demo {} --right owner", owner.profile.key().public()));
@@ -54,7 +56,9 @@ fn administrators_see_the_size_of_a_project_that_they_cannot_read_and_cap_it() {
     owner.run("cp small keel://demo/z");
     owner.run(&format!("share demo {} --right owner", administrator.profile.key().public()));
     administrator.run(&format!("unshare demo {}", owner.profile.key().public()));
-    owner.fails("project show demo", 6, "may not read");
+    let stranger = owner.profile.connect().unwrap();
+    let project = stranger.client().project("demo").await.unwrap().id;
+    assert!(matches!(stranger.ledger(project, Recency::Fresh).await, Err(Error::Denied)));
 }
 
 #[test]

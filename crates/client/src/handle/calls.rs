@@ -52,10 +52,12 @@ impl User {
     /// The state in every ring of the project. If a change has reached only some, an owner finishes it first.
     /// Anyone else is told `Suspended`, since not every new version would be shown.
     pub async fn versioning(&self, project: ProjectId, recency: Recency) -> Result<Versioning, Error> {
-        let parts = self.ledgers(project, recency).await?;
+        let (parts, right) = tokio::try_join!(self.ledgers(project, recency), self.right(project, recency))?;
+        // An administrator is shown the ledger of any project, even of one that has been removed.
+        let right = right.ok_or(Error::Denied)?;
         let decided = parts[0].settings.versioning;
         if parts.iter().any(|part| part.settings.versioning != decided) {
-            if self.right(project, recency).await? != Some(Right::Own) {
+            if right != Right::Own {
                 return Ok(Versioning::Suspended);
             }
             self.copy_settings(project).await.map_err(Error::unfinished)?;

@@ -1,0 +1,54 @@
+# S3 as tools expect it
+
+**Decided:** the gateway mends what s3s gets wrong in front of s3s, `keel` saves an MD5 with each file, and the gateway prints rclone settings with 64 transfers.
+**Status:** holds. **Code:** `s3/src/front/`, `s3/src/api/attributes.rs`, `cli/src/commands/user/cp/md5.rs`.
+
+A new user's tools showed the problems. `s3cmd mb` failed. `rclone check` said "2 hashes could not be checked" and then "2 matching files", having compared only sizes.
+`curl -T -` got a 411. And rclone took a minute for 1,000 small files.
+
+## rclone was waiting, and Keel was idle
+
+A PUT from Boston takes about 140 ms, and rclone follows it with a HEAD, a fresh read of about 100 ms. Four at a time, that is 60 s for 1,000 files. So nothing in Keel
+needed to be faster. All runs were on a busy machine, under `keel-lab up --site boston`:
+
+| settings | up | down |
+|---|---|---|
+| rclone's defaults | 63 s | 25 s |
+| 32 transfers, no HEAD | 6.5 s | 4.1 s |
+| 64 transfers, no HEAD | 3.0 to 3.5 s | 2.3 to 2.4 s |
+
+`--transfers` is no option of a remote, and an exported `RCLONE_TRANSFERS` would change the user's other remotes too. rclone's `global.transfers` applies whenever that one remote is
+used. It also beats the environment, which spoilt our first baseline: "the defaults" took 4.2 s, because an earlier run had left its configuration file behind.
+
+## The MD5
+
+S3 tools compare MD5s, and Keel's own hash is of no use to them. The gateway could work one out when asked, but then a listing would read every file. So the writer saves it.
+It cost about 0.55 s of processor time for 300 MB, which is more than all the rest of the client's work, at 0.4 s. For a plain file a second thread therefore reads the file again, and the MD5
+is dropped if the file changed meanwhile. Saves between sites run at under 100 MB/s, so this is not their limit. It is the limit on one machine, and when little of a large file has changed.
+
+## What s3s does not do
+
+s3s 0.17 needs a newer compiler than ours, so we did not try it.
+
+| s3s 0.14 | what we do | rejected |
+|---|---|---|
+| refuses the region `US`, after checking the signature | answer `AuthorizationHeaderMalformed` with a region, as S3 does, and s3cmd signs again | a second implementation of the signature, to check it and sign anew |
+| needs a body's length | read up to 1 MiB ahead. Beyond that, give a length that it does not check. | spooling the whole body, which a stranger could make us do |
+| makes errors with no message or id | complete the XML on its way out | |
+
+A made-up length must not let a truncated body through. HTTP's own chunks show their end. For `aws-chunked`, only the trailer does, so a body with neither a length nor a trailer is still refused.
+
+## The parts' checksums
+
+A version has 4,096 bytes of metadata, and 10,000 parts would need 40,000 or more. Keeping the upload's parts in the ring would need rules for their expiry and their splits. Reading
+the parts again would read up to 1,000 of them for one request. So the digests go into whatever room the metadata has left, and are left out if they do not fit. With the aws command's
+8 MiB parts and a CRC32, that covers objects of up to about 7 GiB.
+
+## The comparison with the reference
+
+We read the reference of each operation beside the code. Beyond the list that we set out with, it showed: no default CRC64NVME; no algorithm or type of checksum in listings; no checksum with a part's bytes;
+400 and not 416 for a part beyond the last; no `Last-Modified` on a delete marker's 405; 405 and not 400 for a copy from a marker; 404 and not 412 for `If-Match: *` on a marker;
+and `bucket-region` ignored in `ListBuckets`. We had no account with S3, so where the reference is silent we went by HTTP's rules and by what other servers report.
+
+The model test failed to finish on our first run. It waits up to 120 s for every operation to have succeeded, and its clients did not know `GetObjectAttributes`, so it made a record thirteen times the usual size.
+The model now has that operation. We let the checker finish that record: it took 22 minutes, and found nothing wrong.
