@@ -3,7 +3,7 @@
 **Decided** (c435e86), and not finished. Each save has a witness, retries and most forwards name an id, the leader sizes its window
 by delay, and one formula gives every deadline. [docs/leaders.md](../docs/leaders.md) has the policy and the files. It replaces the
 timers of [a-leader-must-earn-its-place.md](a-leader-must-earn-its-place.md) and [overload-and-pacing.md](overload-and-pacing.md).
-**Status:** [docs/leaders.md](../docs/leaders.md) has the present policy, which may differ from what follows.
+**Status:** the witnesses and the one formula hold. [A pacer](pacing-by-what-tcp-delivers.md) now keeps the leader within its link, and that entry answers the questions that this one leaves open.
 
 **The problem.** A full link deposed an honest leader before it slowed that leader down, and every remedy was more load. See
 [links-like-real-ones.md](links-like-real-ones.md) and [finite-links-and-processors.md](finite-links-and-processors.md).

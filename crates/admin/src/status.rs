@@ -246,6 +246,7 @@ impl Judge<'_> {
             self.find(Severity::Stopped, true, Some(committee.ring), text);
         }
         self.members(ring);
+        self.full_link(ring);
         self.history(ring);
         let current = |server: &ServerId| {
             let shown =
@@ -271,6 +272,19 @@ impl Judge<'_> {
             leader: certificate.map(|it| directory.server_name(committee.leader(it.view).server)),
             proven_liars: ring.evidence.keys().map(|server| directory.server_name(*server)).collect(),
             claimed: RingClaims { spare, bytes: ring.bytes() },
+        }
+    }
+
+    /// A full link is no fault, so it leaves the verdict as it is.
+    fn full_link(&mut self, surveyed: &RingSurvey) {
+        for (server, seat) in &surveyed.seats {
+            if let Some(mbit_s) = seat.full_link_mbit_s {
+                let name = self.operator.directory().server_name(*server);
+                let text = format!(
+                    "{name}'s link is full, with {mbit_s} Mbit/s for proposals, so large copies wait; see `keel doctor --link`"
+                );
+                self.find(Severity::Fine, false, Some(surveyed.committee().ring), text);
+            }
         }
     }
 

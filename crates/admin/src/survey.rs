@@ -45,6 +45,7 @@ pub struct Seat {
     pub stocktaking: Option<Stocktaking>,
     pub updates: u64,
     pub unheard: Vec<ServerId>,
+    pub full_link_mbit_s: Option<u32>,
 }
 
 impl<L: Line> Operator<L> {
@@ -270,6 +271,7 @@ impl Seat {
             stocktaking: report.stocktaking,
             updates: report.updates,
             unheard: report.unheard.clone(),
+            full_link_mbit_s: report.full_link_mbit_s,
         }
     }
 }

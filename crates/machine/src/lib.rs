@@ -22,6 +22,7 @@ mod lease;
 mod prefetch;
 mod rare_event;
 mod standing;
+mod tcp_feedback;
 mod turns;
 mod worst;
 
@@ -44,6 +45,7 @@ pub use lease::{Lease, Leases};
 pub use prefetch::{Lookup, Prefetcher};
 pub use rare_event::RareEvent;
 pub use standing::Standing;
+pub use tcp_feedback::TcpFeedback;
 pub use turns::{GroupTurns, Turns};
 pub use worst::Worst;
 
@@ -107,6 +109,7 @@ pub struct Context {
     pub directory: Arc<Directory>,
     pub verifier: Verifier,
     pub disk: Arc<dyn Disk>,
+    pub tcp_feedback: TcpFeedback,
     /// Secret, and different at every start. Keys, nonces and jitter are drawn from it.
     pub entropy: Hash,
     /// How long the operator says that a signature and a sync take. Leaders are allowed for both.

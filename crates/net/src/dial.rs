@@ -5,7 +5,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::time::{Duration, Instant};
 
-use keel_proof::{Role, Server};
+use keel_machine::TcpFeedback;
+use keel_proof::{Role, Server, ServerId};
 use keel_wire::{FRAME_BYTES, Lane, Message};
 use tokio::io::AsyncRead;
 use tokio::sync::Notify;
@@ -17,6 +18,7 @@ use crate::hello::{GREETING_BYTES, Hello, Welcome};
 use crate::outbox::{Outbox, Pool};
 use crate::probe_rtt::BbrRestarts;
 use crate::strands::Traffic;
+use crate::tcp_info::TcpSampler;
 use crate::{Endpoint, Frame, LinkError, Meter, Refusal, entropy, frame, haul, padding, socket, tls};
 
 /// Covers the kernel's first repeat of a lost SYN. Its later ones are slower than dialling afresh.
@@ -78,6 +80,8 @@ struct Task {
     is_bulk_within_site: bool,
     /// It may have to carry proposals to another site at any moment.
     is_padded: bool,
+    /// Where to report the queueing delay, if the connection carries proposals.
+    tcp_feedback: Option<(ServerId, TcpFeedback)>,
     meter: Arc<Meter>,
     traffic: Arc<Traffic>,
     on_event: OnEvent,
@@ -93,15 +97,14 @@ impl Strand {
         on_event: OnEvent,
     ) -> Self {
         let shared = Arc::new(Shared { outbox: Outbox::sharing(pool), ..Shared::default() });
+        let carries_proposals = hello.lane == Lane::Batches && from.is_primary && to.role == Role::Primary;
         let task = Task {
             shared: Arc::clone(&shared),
             address: to.address.clone(),
             connector: from.credentials.connector(to.identity),
             is_bulk_within_site: hello.lane == Lane::Bulk && hello.dialer.site == to.site,
-            is_padded: hello.lane == Lane::Batches
-                && hello.dialer.site != to.site
-                && from.is_primary
-                && to.role == Role::Primary,
+            is_padded: carries_proposals && hello.dialer.site != to.site,
+            tcp_feedback: carries_proposals.then(|| (to.id, from.tcp_feedback.clone())),
             lane: hello.lane,
             is_further: hello.strand > 0,
             hello: Frame::of(&hello).expect("a greeting is small"),
@@ -176,6 +179,7 @@ impl Task {
         let began = Instant::now();
         let mut stream = timeout(CONNECT, socket::connect(&self.address)).await??;
         stream.bbr_restarts = BbrRestarts::for_lane(self.lane);
+        stream.tcp_feedback = self.tcp_feedback.clone().map(|(to, delays)| TcpSampler::new(to, delays));
         if self.is_bulk_within_site && self.traffic.quickest_dial(began.elapsed()) < NEARBY {
             socket::keep_queue_short(&stream)?;
         }

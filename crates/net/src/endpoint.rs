@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
+use keel_machine::TcpFeedback;
 use keel_proof::{ClusterId, Hash, PublicKey, Role, SecretKey, Server, SiteId};
 use keel_wire::{Lane, VERSION};
 
@@ -19,6 +20,7 @@ pub struct Endpoint {
     key: PublicKey,
     pub(crate) credentials: Arc<Credentials>,
     meter: Arc<Meter>,
+    pub(crate) tcp_feedback: TcpFeedback,
     /// The most that may wait to be written to one link, if not the default.
     pub(crate) unsent_bytes: Option<usize>,
 }
@@ -55,6 +57,7 @@ impl Endpoint {
             key: key.public(),
             credentials,
             meter: Arc::default(),
+            tcp_feedback: TcpFeedback::default(),
             unsent_bytes: None,
         }
     }

@@ -25,6 +25,7 @@ mod probe_rtt;
 mod read_ahead;
 mod socket;
 mod strands;
+mod tcp_info;
 #[cfg(test)]
 mod tests;
 mod tls;

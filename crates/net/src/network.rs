@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
-use keel_machine::Peer;
+use keel_machine::{Peer, TcpFeedback};
 use keel_proof::{Directory, Server, ServerId};
 use keel_wire::{FRAME_BYTES, Lane, Message};
 use parking_lot::RwLock;
@@ -94,6 +94,10 @@ impl Network {
 
     pub fn clients(&self) -> usize {
         self.clients.count()
+    }
+
+    pub fn tcp_feedback(&self) -> TcpFeedback {
+        self.endpoint.tcp_feedback.clone()
     }
 
     pub fn meter(&self) -> &Meter {

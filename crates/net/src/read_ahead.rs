@@ -11,6 +11,7 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 
 use crate::probe_rtt::BbrRestarts;
+use crate::tcp_info::TcpSampler;
 
 const AHEAD_BYTES: usize = 32 * 1024;
 
@@ -18,6 +19,8 @@ pub(crate) struct ReadAhead {
     pub socket: TcpStream,
     /// Set once the connection's lane is known.
     pub bbr_restarts: Option<BbrRestarts>,
+    /// Set on a connection that carries proposals.
+    pub tcp_feedback: Option<TcpSampler>,
     buffer: Vec<u8>,
     /// How much of the buffer has been handed on.
     taken: usize,
@@ -25,12 +28,15 @@ pub(crate) struct ReadAhead {
 
 impl ReadAhead {
     pub fn new(socket: TcpStream) -> Self {
-        Self { socket, bbr_restarts: None, buffer: Vec::new(), taken: 0 }
+        Self { socket, bbr_restarts: None, tcp_feedback: None, buffer: Vec::new(), taken: 0 }
     }
 
     fn socket_for_writing(&mut self) -> io::Result<Pin<&mut TcpStream>> {
         if let Some(restarts) = &mut self.bbr_restarts {
             restarts.before_write(&self.socket)?;
+        }
+        if let Some(tcp_feedback) = &mut self.tcp_feedback {
+            tcp_feedback.before_write(&self.socket);
         }
         Ok(Pin::new(&mut self.socket))
     }

@@ -13,6 +13,7 @@ use crate::fences::Fences;
 use crate::keyring::Keyring;
 use crate::pace::Pace;
 use crate::pacemaker::{MeasuredDelay, Throughput};
+use crate::pool::pacer::Pacer;
 use crate::record::{Record, SeatRecord};
 use crate::sealer::Sealer;
 use crate::seat::{OFFLOAD_WEIGHT, Prefetching};
@@ -31,6 +32,7 @@ pub(crate) struct Step<'a> {
     pub pace: &'a mut Pace,
     pub prefetcher: &'a mut Prefetcher<Prefetching>,
     pub offload_weight: usize,
+    pub pacer: &'a mut Pacer,
     pub out: &'a mut Vec<Action>,
 }
 
@@ -45,6 +47,7 @@ pub(crate) struct Shared {
     pub pace: Pace,
     pub prefetcher: Prefetcher<Prefetching>,
     pub offload_weight: usize,
+    pacer: Pacer,
 }
 
 impl Shared {
@@ -59,6 +62,7 @@ impl Shared {
             pace: Pace::default(),
             prefetcher: Prefetcher::default(),
             offload_weight: OFFLOAD_WEIGHT,
+            pacer: Pacer::default(),
         }
     }
 
@@ -74,6 +78,7 @@ impl Shared {
             pace: &mut self.pace,
             prefetcher: &mut self.prefetcher,
             offload_weight: self.offload_weight,
+            pacer: &mut self.pacer,
             out,
         }
     }

@@ -93,6 +93,7 @@ impl Server {
             directory,
             verifier,
             disk: store.disk(),
+            tcp_feedback: network.tcp_feedback(),
             entropy: keel_net::entropy(),
             sign_time: config.sign_time(),
             sync_time: config.sync_time(),

@@ -60,6 +60,8 @@ pub struct SeatReport {
     pub updates: u64,
     /// The other members from which the server has had no pulse lately.
     pub unheard: Vec<ServerId>,
+    /// If it leads the ring and its link has lately been full: the Mbit/s that the link had for its proposals.
+    pub full_link_mbit_s: Option<u32>,
 }
 
 /// What a member found when it last compared its chunks with a ring's versions.

@@ -154,6 +154,8 @@ pub struct Progress {
     pub fit: bool,
     /// It leads, and has more requests than it can propose.
     pub busy: bool,
+    /// Its link has lately been too narrow for what it had to propose, in this ring or another.
+    pub link_is_full: bool,
     /// The delay that it measures, and so allows the leader on each save.
     pub delay_ms: u16,
     /// It has synced the content of every version that was saved before this epoch.

@@ -1,7 +1,7 @@
 //! How many updates a client has open with one ring. The rest wait here, and users take turns.
 //!
-//! The backlog of a bulk copy then stands here, where it costs nothing. The gate narrows only when the leader and f
-//! other members say "busy", or a lying leader could throttle its clients where no member can see it.
+//! The backlog of a bulk copy then stands here, where it costs nothing. The gate holds back only when f members confirm
+//! that the leader is busy, or a lying leader could throttle its clients where no member can see it.
 
 use std::time::Duration;
 
@@ -17,17 +17,9 @@ use crate::Error;
 const FIRST_WIDTH: usize = 512;
 const LEAST_WIDTH: usize = 16;
 
-/// Longer than any save's round trips, so that one crowd narrows the gate once.
-const NARROWING_SPACING: Duration = Duration::from_millis(400);
-
-/// For so long after a narrowing, it takes this many answers to widen by one.
-const BACKED_UP: Duration = Duration::from_secs(5);
-const CAUTIOUS_ANSWERS: usize = 8;
-
 pub(crate) struct Gate {
     open: usize,
     width: usize,
-    answers: usize,
     narrowed: Option<Instant>,
     waiting: Turns<PublicKey, Tag>,
 }
@@ -35,7 +27,7 @@ pub(crate) struct Gate {
 impl Default for Gate {
     fn default() -> Self {
         let waiting = Turns::default();
-        Self { open: 0, width: FIRST_WIDTH, answers: 0, narrowed: None, waiting }
+        Self { open: 0, width: FIRST_WIDTH, narrowed: None, waiting }
     }
 }
 
@@ -55,27 +47,23 @@ impl Gate {
         self.open -= 1;
     }
 
-    pub fn answered(&mut self, now: Instant) {
-        self.answers += 1;
-        let earned = !self.is_backed_up(now) || self.answers.is_multiple_of(CAUTIOUS_ANSWERS);
-        self.width += usize::from(earned && self.open > self.width / 2);
+    /// An update has its answer, and the leader is not known to be busy.
+    pub fn answered(&mut self) {
+        self.width += usize::from(self.open > self.width / 2);
     }
 
-    /// The ring is overloaded.
-    pub fn narrow(&mut self, now: Instant) {
-        if self.narrowed.is_none_or(|at| now.since(at) > NARROWING_SPACING) {
+    /// An update that began then has waited long for a busy leader. As in TCP, only an update that began after the
+    /// last narrowing shows that the gate is still too wide.
+    pub fn narrow(&mut self, now: Instant, began: Instant) {
+        if self.narrowed.is_none_or(|at| at < began) {
             self.narrowed = Some(now);
-            self.width = (self.open.min(self.width) * 3 / 4).max(LEAST_WIDTH);
+            self.width = (self.open.min(self.width) / 2).max(LEAST_WIDTH);
         }
     }
 
     pub fn widen(&mut self) {
         self.width = self.width.max(FIRST_WIDTH);
         self.narrowed = None;
-    }
-
-    fn is_backed_up(&self, now: Instant) -> bool {
-        self.narrowed.is_some_and(|at| now.since(at) < BACKED_UP)
     }
 }
 

@@ -62,6 +62,8 @@ pub(crate) struct Ring {
     pub gate: Gate,
     /// The members that have lately said "busy". They are offered an update before they are sent its content.
     pub busy: BanList,
+    /// The members that have lately confirmed that the leader is busy.
+    pub say_leader_is_busy: BanList,
     /// Until then each update has f witnesses, because an update was late.
     pub wary_until: Instant,
     /// The certificate verified last, and against whom. The next answer often carries the same.
@@ -345,6 +347,7 @@ impl Ring {
             save_time: Duration::ZERO,
             gate: Gate::default(),
             busy: BanList::default(),
+            say_leader_is_busy: BanList::default(),
             wary_until: Instant::default(),
             checked: None,
         }
@@ -367,11 +370,18 @@ impl Ring {
         self.committee().leader(self.view).server
     }
 
+    /// If the leader lies, one of any f other members is honest.
+    pub fn leader_is_known_to_be_busy(&self, now: Instant) -> bool {
+        let others = self.committee().servers().filter(|member| *member != self.leader());
+        let confirming = others.filter(|member| self.say_leader_is_busy.contains(now, *member)).count();
+        confirming >= self.committee().faults().max(1)
+    }
+
     fn lead(&mut self, view: View, directory: &Directory, site: SiteId) {
         if view > self.view {
             // What the last leader could take says nothing of this one.
             self.view = view;
-            self.busy = BanList::default();
+            (self.busy, self.say_leader_is_busy) = Default::default();
             self.gate.widen();
         }
         let committee = self.lineage.committee();

@@ -19,13 +19,15 @@ use super::tally::{Tally, Vote};
 use super::{Done, Prepared, Session};
 use crate::{Certified, Error, Trouble};
 
-/// The pause after the first retry, after the first "busy", and the longest. Each is drawn from its upper half.
+/// The pause after the first retry, and the longest. Each is drawn from its upper half.
 const FIRST_PAUSE: Duration = Duration::from_secs(1);
-const FIRST_BUSY_PAUSE: Duration = Duration::from_millis(200);
 const LONGEST_PAUSE: Duration = Duration::from_secs(3);
 
 /// For this long after a member has said "busy", it is offered each update that it is to order.
 const BUSY_FOR: Duration = Duration::from_secs(5);
+
+/// A member's word that the leader is busy counts for this long.
+const CONFIRMED_FOR: Duration = Duration::from_secs(1);
 
 /// For this long after an update was late, each has f witnesses: the nearest member may be the leader's accomplice.
 const WARY_FOR: Duration = Duration::from_secs(60);
@@ -46,9 +48,6 @@ pub(crate) struct Update {
     offered: BTreeSet<ServerId>,
     next_try: Instant,
     retries: u32,
-    /// When to offer the update again to a member that has said "busy", and how often that has been done.
-    busy: Option<(Instant, ServerId)>,
-    busy_retries: u32,
     tally: Tally,
     troubles: Troubles,
 }
@@ -68,8 +67,6 @@ impl Update {
             offered: BTreeSet::new(),
             next_try: now + network + turn.knowledge.save_slack.allowed(),
             retries: 0,
-            busy: None,
-            busy_retries: 0,
             tally: Tally::default(),
             troubles: Troubles::default(),
         }
@@ -115,13 +112,18 @@ impl Update {
     fn retry(&mut self, turn: &mut Turn) {
         let (now, ring) = (turn.now.instant, turn.knowledge.ring(self.ring));
         ring.wary_until = now + WARY_FOR;
-        let leader = ring.leader();
+        let (leader, leader_is_busy) = (ring.leader(), ring.leader_is_known_to_be_busy(now));
+        if leader_is_busy && self.retries > 0 {
+            ring.gate.narrow(now, self.began);
+        }
+        // If our own link or the leader's is what is slow, more copies make it slower. So f witnesses get a second
+        // try, and f+1 witnesses of a busy leader are enough.
+        let (witnesses, faults) = (self.told.len() - 1, ring.committee().faults());
+        let has_enough_witnesses =
+            self.retries == 0 && witnesses >= faults || leader_is_busy && witnesses > faults;
         for member in self.told.clone() {
             self.offer(turn, member);
         }
-        // If our own link is what is slow, one more copy makes it slower. So f witnesses first get a longer try.
-        let has_enough_witnesses =
-            self.retries == 0 && self.told.len() > turn.knowledge.committee(self.ring).faults();
         if !self.told.contains(&leader) {
             self.tell(turn, leader);
         } else if !has_enough_witnesses {
@@ -245,8 +247,12 @@ impl Update {
     }
 
     fn finish(&self, turn: &mut Turn, outcome: Certified<Outcome>) -> Step {
-        turn.knowledge.save_slack.observe(turn.now.instant.since(self.began + self.network));
-        turn.knowledge.ring(self.ring).gate.answered(turn.now.instant);
+        let now = turn.now.instant;
+        turn.knowledge.save_slack.observe(now.since(self.began + self.network));
+        let ring = turn.knowledge.ring(self.ring);
+        if !ring.leader_is_known_to_be_busy(now) {
+            ring.gate.answered();
+        }
         // A floor in the new epoch would hide a loss from this user's reads.
         let kept = turn.knowledge.check_kept(self.ring, self.session.floor(self.ring));
         if kept.and_then(|()| turn.knowledge.check_inherited(self.ring, &self.session)).is_ok() {
@@ -262,6 +268,10 @@ impl Update {
             }
             return None;
         }
+        if trouble == Trouble::Declined(Declined::LeaderIsBusy) {
+            turn.knowledge.ring(self.ring).say_leader_is_busy.ban(turn.now.instant, from, CONFIRMED_FOR);
+            return None;
+        }
         let is_busy = trouble == Trouble::Declined(Declined::Busy);
         let is_news = self.troubles.of(from).is_none_or(|known| *known == Trouble::Declined(Declined::Busy));
         self.troubles.note(turn, from, trouble);
@@ -275,23 +285,11 @@ impl Update {
         } else if !self.told.contains(&from) {
             // Any server can send us words, and any number of those outside the ring may lie.
         } else if is_busy {
-            self.heed_busy(turn, from);
+            turn.knowledge.ring(self.ring).busy.ban(turn.now.instant, from, BUSY_FOR);
         } else if is_news {
             self.tell_another(turn);
         }
         None
-    }
-
-    fn heed_busy(&mut self, turn: &mut Turn, from: ServerId) {
-        if self.busy.is_none() {
-            self.busy = Some((turn.back_off(FIRST_BUSY_PAUSE, self.busy_retries, LONGEST_PAUSE), from));
-        }
-        let (now, ring) = (turn.now.instant, turn.knowledge.ring(self.ring));
-        ring.busy.ban(now, from, BUSY_FOR);
-        let busy = ring.committee().servers().filter(|member| ring.busy.contains(now, *member)).count();
-        if from == ring.leader() && busy > ring.committee().faults() {
-            ring.gate.narrow(now);
-        }
     }
 }
 
@@ -304,9 +302,6 @@ impl Errand for Update {
     fn advance(&mut self, turn: &mut Turn) -> Step {
         if self.sent_in.is_none() {
             self.begin(turn);
-        } else if let Some((_, member)) = self.busy.take().filter(|_| turn.now.instant < self.next_try) {
-            self.busy_retries += 1;
-            self.offer(turn, member);
         } else {
             self.retry(turn);
         }
@@ -335,7 +330,7 @@ impl Errand for Update {
     }
 
     fn wake(&self) -> Instant {
-        self.busy.as_ref().map_or(self.next_try, |(at, _)| self.next_try.min(*at))
+        self.next_try
     }
 
     fn give_up(&mut self, turn: &mut Turn) -> Error {

@@ -235,10 +235,26 @@ fn busy_is_retried_and_does_not_stop_the_clock() {
         stage.reply(LEADER, Reply::Declined(Declined::Busy));
         rounds += 1;
     }
-    assert!((3..6).contains(&rounds), "two retries, and a few offers between them: {rounds}");
+    assert_eq!(rounds, 2, "\"busy\" neither adds a retry nor puts one off");
     assert!(
         matches!(stage.wait_for_the_end(), Error::Unknown { request, .. } if request == prepared.ticket())
     );
+}
+
+#[test]
+fn only_other_members_word_that_the_leader_is_busy_stops_a_save_from_spreading() {
+    for (speaker, further_members) in [(LEADER, 2), (ServerId(10), 1)] {
+        let ring = Ring::new();
+        let mut stage = Stage::new(&ring, HOME, owner());
+        let (prepared, mut given_to) = (stage.save(&ring), Vec::new());
+        stage.sent();
+        for _ in 0..50 {
+            stage.reply(speaker, Reply::Declined(Declined::LeaderIsBusy));
+            stage.pass(Duration::from_millis(100));
+            given_to.extend(stage.told(&prepared).submits);
+        }
+        assert_eq!(given_to.len(), further_members, "{given_to:?}");
+    }
 }
 
 #[test]

@@ -1,4 +1,4 @@
-//! What a leader must do, and by when. `docs/leaders.md` states the whole policy.
+//! What a leader must do, and by when: rules L4 to L7 of `docs/leaders.md`.
 //!
 //! Every duty has the same deadline: when it began, plus what it costs on the configured network, plus [`SLACK`],
 //! plus our [measured delay](super::delay). A leader that is past a deadline spends its [`Grace`], and once that is
@@ -27,6 +27,10 @@ use crate::pulse;
 
 /// For batching, scheduling, and the queue that a leader's window allows. A liar can add this much to every save.
 pub(crate) const SLACK: Duration = Duration::from_millis(60);
+
+/// The slack of a leader that has more load than it can carry, and is working hard. Such a leader now and then sends
+/// too much and loses packets, which costs a round trip.
+const SLACK_UNDER_LOAD: Duration = Duration::from_millis(180);
 
 /// Any server now and then stops for a moment. A leader can be late for one part in 200 of the time, which stays out
 /// of the slowest 1% of saves.
@@ -64,8 +68,6 @@ pub(crate) struct Requests<'a> {
     pub pool: &'a Pool,
     pub rules: Rules,
     pub time: Time,
-    /// The stamp of the final head.
-    pub certified_at: Time,
 }
 
 pub(super) struct Clocks {
@@ -128,16 +130,15 @@ impl Clocks {
         self.restarted = now + START_GRACE;
     }
 
-    /// The successor of a negligent leader may be its accomplice, so it gets no fresh grace for hiccups. Any successor
-    /// gets `warm_up`, for its connections to reach the ring's rate.
-    pub fn on_leader_failed(&mut self, faults: usize, was_negligent: bool, warm_up: Duration) {
+    /// The successor of a negligent leader may be its accomplice, so it gets no fresh grace for hiccups.
+    pub fn on_leader_failed(&mut self, faults: usize, was_negligent: bool) {
         self.failed_leaders = self.failed_leaders.saturating_add(1);
         let backoff = BACKOFFS.into_iter().take(self.failed_leaders / (faults + 1)).next_back();
         if backoff.is_some() || !was_negligent {
             self.hiccup_grace.refill();
         }
         self.hiccup_grace.take_back_extra();
-        self.hiccup_grace.add_extra(backoff.unwrap_or_default().max(warm_up));
+        self.hiccup_grace.add_extra(backoff.unwrap_or_default());
     }
 
     pub fn forget_failures(&mut self) {
@@ -277,7 +278,19 @@ impl Pacemaker {
 
     /// The one formula.
     fn deadline(&self, ctx: &Ctx, began: Instant, cost: Duration) -> Instant {
-        began.max(self.clocks.restarted) + cost + SLACK + ctx.delay.on_a_save(ctx.now, &self.committee)
+        began.max(self.clocks.restarted)
+            + cost
+            + self.slack(ctx)
+            + ctx.delay.on_a_save(ctx.now, &self.committee)
+    }
+
+    fn slack(&self, ctx: &Ctx) -> Duration {
+        let is_overloaded = self.leader_is_busy() || self.peers.says_link_is_full(self.leader());
+        if is_overloaded && ctx.throughput.is_working_hard(ctx.now, self.leader()) {
+            SLACK_UNDER_LOAD
+        } else {
+            SLACK
+        }
     }
 
     fn missed_duty(&mut self, ctx: &mut Ctx, requests: &Requests) -> Option<RareEvent> {
@@ -298,8 +311,7 @@ impl Pacemaker {
         ];
         let (deadline, grievance) = duties.into_iter().filter_map(|(at, why)| Some((at?, why))).min()?;
 
-        let discount = self.discount(ctx, requests);
-        self.clocks.hiccup_grace.spend(now, now.since(deadline), discount);
+        self.clocks.hiccup_grace.spend(now, now.since(deadline));
         if deadline < now {
             self.clocks.on_time_since = None;
         }
@@ -312,46 +324,28 @@ impl Pacemaker {
         None
     }
 
-    /// A busy leader finds the size of its window by overshooting, which delays every request for a while. So its
-    /// grace lasts longer while it works hard, and longer still while its load is new. A leader whose blocks are on
-    /// time has passed over the request, and has no such excuse.
-    fn discount(&self, ctx: &Ctx, requests: &Requests) -> u32 {
-        let blocks_are_late = requests.time.since(requests.certified_at) > self.save_time(ctx);
-        if !self.leader_is_busy() || !blocks_are_late {
-            1
-        } else if ctx.throughput.is_breaking_records(ctx.now) {
-            12
-        } else if ctx.throughput.is_working_hard(ctx.now, self.leader()) {
-            3
-        } else {
-            1
-        }
-    }
-
-    /// Whether the leader has had a backlog for too long without working hard. If we measure much delay ourselves,
-    /// everyone's links or processors may be short, and we do not hold the backlog against the leader.
+    /// Whether the leader has had a backlog for too long without working hard.
     fn is_throttling(&mut self, ctx: &mut Ctx, requests: &Requests) -> bool {
         let now = ctx.now;
-        let is_excused = ctx.throughput.is_working_hard(now, self.leader())
-            || ctx.delay.on_a_save(now, &self.committee) > SLACK;
+        let is_excused = ctx.throughput.is_working_hard(now, self.leader());
         if is_excused {
             self.clocks.backlog_grace.refill();
-            self.forget_overdue(ctx);
+            self.excuse_overdue(ctx);
         }
         let overdue_by = now.since(self.oldest_deadline(ctx, requests, Class::BestEffort).unwrap_or(now));
         let behind_by = if self.leader_is_busy() { Duration::MAX } else { overdue_by };
-        self.clocks.backlog_grace.spend(now, if is_excused { Duration::ZERO } else { behind_by }, 1);
+        self.clocks.backlog_grace.spend(now, if is_excused { Duration::ZERO } else { behind_by });
         !behind_by.is_zero() && self.clocks.backlog_grace.left().is_zero()
     }
 
-    /// Drops the overdue requests that are not guaranteed. Their clients will offer them again.
-    fn forget_overdue(&mut self, ctx: &mut Ctx) {
+    /// Stops the clocks of the overdue requests that are not guaranteed. Their clients will offer them again.
+    fn excuse_overdue(&mut self, ctx: &mut Ctx) {
         let cost = self.save_time(ctx);
         while let Some(&(forwarded, request)) = self.clocks.best_effort.front()
             && self.deadline(ctx, forwarded, cost) < ctx.now
         {
             self.clocks.best_effort.pop_front();
-            ctx.effects.push(Effect::Forget(request));
+            ctx.effects.push(Effect::StopTiming(request));
         }
     }
 

@@ -24,14 +24,14 @@ impl Grace {
         Self { full, earned_one_in, left: full, was_late: false, as_of: now }
     }
 
-    /// Accounts for the time since the last call. The leader is this late now, and pays one part in `discount`.
-    pub fn spend(&mut self, now: Instant, lateness: Duration, discount: u32) {
+    /// Accounts for the time since the last call. The leader is this late now.
+    pub fn spend(&mut self, now: Instant, lateness: Duration) {
         let passed = now.since(std::mem::replace(&mut self.as_of, now));
         let was_late = std::mem::replace(&mut self.was_late, !lateness.is_zero());
         if !lateness.is_zero() {
-            self.left = self.left.saturating_sub(passed.min(lateness) / discount);
+            self.left = self.left.saturating_sub(passed.min(lateness));
         } else if was_late {
-            self.left = self.left.saturating_sub(SPELL / discount);
+            self.left = self.left.saturating_sub(SPELL);
         } else if self.left < self.full {
             self.left = (self.left + passed / self.earned_one_in).min(self.full);
         }

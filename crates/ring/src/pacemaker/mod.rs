@@ -32,7 +32,7 @@ pub(crate) use self::peers::Peers;
 use self::throughput::Rate;
 pub(crate) use self::throughput::Throughput;
 use self::view_sync::ViewSync;
-use crate::pool::window::{Path, QUEUEING};
+use crate::pool::window::QUEUEING;
 
 /// An idle ring certifies an empty head this often, so that readers can tell idle from stale.
 pub(crate) const HEARTBEAT: Duration = Duration::from_secs(1);
@@ -89,8 +89,8 @@ pub(crate) enum Effect {
     Relay(RequestKey),
     /// The leader need not take this request.
     Forget(RequestKey),
-    /// A leader was replaced for not serving, so less should be expected of the next: see [`Throughput`].
-    LowerStandard,
+    /// The leader is excused for being late with this request. Forward it again when its client next retries.
+    StopTiming(RequestKey),
     /// We have given up the lead of our own will, so the next leader should get our waiting requests early.
     HandOverRequests,
     /// A rare path was taken, which the log and the metrics should show.
@@ -152,7 +152,7 @@ impl Pacemaker {
         self.judge_outgoing_leader(ctx, view);
         self.view = view;
         self.is_changing_view = true;
-        // The new leader starts gently, so the guaranteed shares do too.
+        // The new leader's link may be narrower, so the guaranteed shares start small.
         self.rate = Rate::default();
         self.leader_resigned = false;
         self.leader_cheated = false;
@@ -206,30 +206,20 @@ impl Pacemaker {
         (in_flight as usize / self.committee.members.len()).max(LEAST_GUARANTEED)
     }
 
-    /// TCP doubles a cold connection's window in each round trip, which is about half a save. A new leader starts
-    /// gently too, so three doublings are enough.
-    fn warm_up(&self, ctx: &Ctx) -> Duration {
-        let save_time = self.save_time(ctx);
-        let in_flight = self.rate.per_second(ctx.now) * save_time.as_secs_f64();
-        (save_time / 2).mul_f64((in_flight / LEAST_GUARANTEED as f64).log2().clamp(0.0, 3.0))
-    }
-
-    /// For our window, if we lead. It goes by the delay that at least one honest member allows for.
-    pub fn path(&self, ctx: &Ctx) -> Path {
+    /// What the members allow one of our blocks before any slack, if we lead. It includes the delay that at least one
+    /// honest member measures.
+    pub fn expected_block_time(&self, ctx: &Ctx) -> Duration {
         let mut delays = Vec::from_iter(self.others().map(|member| self.peers.delay_of(member)));
         delays.sort_unstable();
         let delay = delays.into_iter().nth_back(self.committee.faults()).unwrap_or_default();
-        Path {
-            expected: self.save_time(ctx) + delay.min(MOST_DELAY_TO_FILL),
-            is_queued: ctx.delay.on_a_save(ctx.now, &self.committee) > delay + QUEUEING,
-        }
+        self.save_time(ctx) + delay.min(MOST_DELAY_TO_FILL)
     }
 
-    /// For the window of heavy users. When this server lags, the heavy users of all its rings are the likely cause. To
-    /// allow for the delay would then add to it, so they get only the configured time.
-    pub fn path_for_heavy_users(&self, ctx: &Ctx, path: Path) -> Path {
+    /// The same for the window of heavy users. When this server lags, the heavy users of all its rings are the likely
+    /// cause. To allow for the delay would then add to it, so they get only the configured time.
+    pub fn expected_block_time_for_heavy_users(&self, ctx: &Ctx) -> Duration {
         let is_lagging = ctx.delay.own_lag_on_a_save(ctx.now) > QUEUEING / 2;
-        if is_lagging { Path { expected: self.save_time(ctx), ..path } } else { path }
+        if is_lagging { self.save_time(ctx) } else { self.expected_block_time(ctx) }
     }
 
     pub fn peers(&self) -> &Peers {

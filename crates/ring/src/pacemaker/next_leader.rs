@@ -60,8 +60,7 @@ impl Pacemaker {
             let was_negligent = !was_absent || self.leader_cheated;
             let first_ban = if was_negligent { NEGLIGENT_BAN } else { ABSENT_BAN };
             self.deposed.ban_doubling(ctx.now, leader, first_ban..=LONGEST_BAN);
-            self.clocks.on_leader_failed(self.committee.faults(), was_negligent, self.warm_up(ctx));
-            ctx.effects.extend(was_negligent.then_some(Effect::LowerStandard));
+            self.clocks.on_leader_failed(self.committee.faults(), was_negligent);
         }
     }
 

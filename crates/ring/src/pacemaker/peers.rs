@@ -82,6 +82,10 @@ impl Peers {
         self.heard.get(&server).is_some_and(|heard| heard.latest.busy)
     }
 
+    pub fn says_link_is_full(&self, server: ServerId) -> bool {
+        self.heard.get(&server).is_some_and(|heard| heard.latest.link_is_full)
+    }
+
     pub fn delay_of(&self, server: ServerId) -> Duration {
         Duration::from_millis(self.heard.get(&server).map_or(0, |heard| heard.latest.delay_ms.into()))
     }

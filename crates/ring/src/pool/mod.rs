@@ -4,6 +4,7 @@
 //! under pressure the users who hold most of it are turned away first. An owner can make any number of users, so the
 //! queue and its room are shared among [sponsors](KnownUser::sponsor) first.
 
+pub(crate) mod pacer;
 pub(crate) mod waiters;
 pub(crate) mod window;
 
@@ -21,9 +22,12 @@ const POOL_BYTES: usize = 96 * 1024 * 1024;
 /// What a request costs in memory beside its encoding.
 const OVERHEAD_BYTES: usize = 2048;
 
-/// Requests waiting for the leader, beyond which it says "busy" to users above their share. A longer
-/// queue would add waiting and no throughput.
-const QUEUE: usize = 1024;
+/// Requests waiting for the leader, beyond which it says "busy" to users above their share. A request that is turned
+/// away has cost its bytes and its signature for nothing, so the queue has room for the backlog of a short outage.
+const QUEUE: usize = 4096;
+
+/// A leader that gives up the lead sends its queue ahead only if the queue is shorter than this.
+const LONG_QUEUE: usize = 256;
 
 /// A sponsor's users are *heavy* while they have this much weight in the pool, queued or in flight.
 const HEAVY: usize = 256 * ENTRY_WEIGHT;
@@ -57,6 +61,8 @@ pub(crate) struct Pending {
     pub update: Update,
     pub account: Account,
     pub weight: usize,
+    /// The size of the request and its content when encoded.
+    pub wire_bytes: usize,
     /// Since when we have been timing the present leader on it.
     pub forwarded: Option<Instant>,
     /// Whether we have sent the present leader its content.
@@ -106,7 +112,7 @@ impl Pending {
     }
 
     fn bytes(&self) -> usize {
-        OVERHEAD_BYTES + borsh::object_length(&self.update).unwrap_or_default()
+        OVERHEAD_BYTES + self.wire_bytes
     }
 }
 
@@ -150,6 +156,7 @@ impl Pool {
         self.remove(&request);
         let weight = weight(&update.entry);
         let pending = Pending {
+            wire_bytes: borsh::object_length(&update).unwrap_or_default(),
             update,
             account,
             weight,
@@ -199,6 +206,13 @@ impl Pool {
 
     pub fn mark_forwarded(&mut self, now: Instant, request: &RequestKey) {
         self.requests.entry(*request).and_modify(|pending| pending.forwarded = Some(now));
+    }
+
+    /// The leader may have turned the request away, so its content may be sent again too.
+    pub fn mark_not_forwarded(&mut self, request: &RequestKey) {
+        if let Some(pending) = self.requests.get_mut(request).filter(|pending| !pending.is_guaranteed()) {
+            (pending.forwarded, pending.is_sent) = (None, false);
+        }
     }
 
     /// `None` if the request is gone, or was sent before.
@@ -272,7 +286,7 @@ impl Pool {
     }
 
     pub fn has_a_long_queue(&self) -> bool {
-        self.queue.len() >= QUEUE / 4
+        self.queue.len() >= LONG_QUEUE
     }
 
     pub fn hold(&mut self, request: RequestKey, until: Instant) {

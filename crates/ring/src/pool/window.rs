@@ -1,8 +1,9 @@
 //! How much weight a leader may have in flight. The window follows the time that blocks take, as in FAST TCP.
 //!
-//! More than the links and the members can take would only queue in sockets, where every user and every vote waits
-//! alike, and the leader looks slow. So the leader aims for blocks to take a *target* time, which is well inside its
-//! members' deadline. Overload then queues in the pool, where users have fair shares, and beyond that at the clients.
+//! The [pacer](super::pacer) keeps the leader within its link, and the window keeps it within the members' processors
+//! and disks. More would only queue in the members, where every user and every vote waits alike, and the leader looks
+//! slow. So the leader aims for blocks to take a *target* time, which is inside its members' deadline. Overload then
+//! queues in the pool, where users have fair shares, and beyond that at the clients.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -10,32 +11,18 @@ use std::time::Duration;
 use keel_machine::Instant;
 use keel_proof::Height;
 
+/// The bounds of the window, in bytes of weight.
 const LEAST: usize = 128 * 1024;
 const MOST: usize = 128 * 1024 * 1024;
 
-/// At the start of a server or an epoch: room for a burst of 250 saves of 4 KiB.
-pub(crate) const FIRST: usize = 3 * 1024 * 1024;
-
-/// After a change of leader. The new leader has a backlog, and its links may be no better.
-pub(crate) const FIRST_AFTER_A_FAILURE: usize = 1536 * 1024;
+/// At the start of a view: room for a burst of 250 saves of 4 KiB.
+const FIRST: usize = 3 * 1024 * 1024;
 
 /// The queueing that the window aims for. It leaves most of the members' slack for mistakes.
 pub(crate) const QUEUEING: Duration = Duration::from_millis(30);
 
 /// How much the window grows in a round trip that meets no queue. When it finds the limit, it overshoots by as much.
 const GROWTH: f64 = 2.0;
-
-/// A window that nothing presses on keeps a quarter to spare, even while blocks are late by up to this much.
-const FOLLOWS_LOAD_WITHIN: Duration = Duration::from_millis(250);
-
-/// What the leader knows of its blocks' way, besides the time that they take.
-#[derive(Clone, Copy)]
-pub(crate) struct Path {
-    /// What the members allow a block before any slack.
-    pub expected: Duration,
-    /// Whether the leader's pulses meet a queue that the members' do not, which must then be on its own link.
-    pub is_queued: bool,
-}
 
 pub(crate) struct Window {
     size: usize,
@@ -56,11 +43,13 @@ struct InFlight {
     filled_window: bool,
 }
 
-impl Window {
-    pub fn new(size: usize) -> Self {
-        Self { size, blocks: VecDeque::new(), weight: 0, quickest: None }
+impl Default for Window {
+    fn default() -> Self {
+        Self { size: FIRST, blocks: VecDeque::new(), weight: 0, quickest: None }
     }
+}
 
+impl Window {
     pub fn on_proposed(&mut self, now: Instant, height: Height, weight: usize) {
         self.weight += weight;
         self.blocks.push_back(InFlight {
@@ -72,32 +61,32 @@ impl Window {
         });
     }
 
-    pub fn on_certified(&mut self, now: Instant, height: Height, path: Path) {
+    /// `expected` is what the members allow a block before any slack.
+    pub fn on_certified(&mut self, now: Instant, height: Height, expected: Duration) {
         while let Some(block) = self.blocks.pop_front_if(|block| block.height <= height) {
             self.weight -= block.weight;
             let took = now.since(block.proposed);
-            self.learn_quickest(took, path.expected);
+            self.learn_quickest(took, expected);
             // Each block moves the size by its share, so a round trip's blocks move it all the way.
-            let (size, wanted) = (self.size as f64, self.wanted_size(&block, took, path) as f64);
+            let (size, wanted) = (self.size as f64, self.wanted_size(&block, took, expected) as f64);
             let share = block.weight as f64 / block.load.max(1) as f64;
             self.size = ((size + (wanted - size) * share) as usize).clamp(LEAST, MOST);
         }
     }
 
-    fn wanted_size(&self, block: &InFlight, took: Duration, path: Path) -> usize {
+    fn wanted_size(&self, block: &InFlight, took: Duration, expected: Duration) -> usize {
         let scaled = |factor: f64| (block.load as f64 * factor) as usize;
-        let target = self.target(path.expected);
+        let target = self.target(expected);
         // This much of the load would have taken the target time.
         let headroom = target.div_duration_f64(took).clamp(0.5, GROWTH);
         if took <= target {
             let met_no_queue = self.quickest.is_some_and(|quickest| took <= quickest + QUEUEING / 2);
             self.size.max(scaled(if met_no_queue { GROWTH } else { headroom }))
-        } else if block.filled_window || path.is_queued && block.load > self.size / 2 {
+        } else if block.filled_window {
             scaled(headroom)
         } else {
             // Nothing shows that our load caused the delay, and holding the load back would only add a backlog to it.
-            let spare = if took <= target + FOLLOWS_LOAD_WITHIN { scaled(1.25) } else { 0 };
-            self.size.min(scaled(GROWTH).max(FIRST)).max(spare)
+            self.size
         }
     }
 
@@ -116,9 +105,10 @@ impl Window {
         self.blocks.len()
     }
 
-    /// When the oldest block in flight becomes late.
-    pub fn late_from(&self, expected: Duration) -> Option<Instant> {
-        self.blocks.front().map(|oldest| oldest.proposed + self.target(expected))
+    /// When the oldest block in flight becomes late, unless it is above this height.
+    pub fn late_from(&self, expected: Duration, up_to: Height) -> Option<Instant> {
+        let oldest = self.blocks.front().filter(|oldest| oldest.height <= up_to)?;
+        Some(oldest.proposed + self.target(expected))
     }
 
     fn target(&self, expected: Duration) -> Duration {
@@ -136,12 +126,12 @@ mod tests {
     /// Keeps the window full for 20 s, behind a link that carries this much weight a second. Returns the weight a
     /// second, and the longest that a block took, in the last 10 s.
     fn behind_a_link(per_second: usize, expected: Duration) -> (usize, Duration) {
-        let (mut window, mut link_free) = (Window::new(FIRST), Instant::default());
+        let (mut window, mut link_free) = (Window::default(), Instant::default());
         let (mut arrivals, mut height) = (VecDeque::<(Instant, Height, Instant)>::new(), Height(0));
         let (mut carried, mut longest) = (0, Duration::ZERO);
         for now in (0..20_000).map(|ms| Instant(Duration::from_millis(ms))) {
             while let Some((_, height, proposed)) = arrivals.pop_front_if(|(due, ..)| *due <= now) {
-                window.on_certified(now, height, Path { expected, is_queued: false });
+                window.on_certified(now, height, expected);
                 if now.0.as_secs() >= 10 {
                     (carried, longest) = (carried + BLOCK, longest.max(now.since(proposed)));
                 }

@@ -53,7 +53,9 @@ impl Seat {
         match event {
             pbft::Event::EnteredView(view) => {
                 self.pace(step, |pacemaker, ctx| pacemaker.on_entered_view(ctx, view));
-                self.lead = None;
+                if self.lead.take().is_some() {
+                    step.pacer.on_deposed(step.now.instant);
+                }
             }
             pbft::Event::BeganView { view, base, lead } => self.on_began_view(step, view, base, lead),
             // The statements may agree, or be forged, and then prove nothing about anyone.
@@ -67,7 +69,7 @@ impl Seat {
         let (epoch, leader) = (committee.epoch, committee.leader(view).server);
         step.out.push(Action::Notice(Notice::View { ring: self.ring(), epoch, view, leader }));
         if lead {
-            self.take_the_lead(step, view, base);
+            self.take_the_lead(step, base);
         }
         self.pacemaker.on_began_view();
         self.resubmit_all(step);
@@ -109,12 +111,7 @@ impl Seat {
     /// `stalled` says that this server itself has just been unable to run.
     pub(super) fn check_leader(&mut self, step: &mut Step, stalled: bool) {
         let mut ctx = self.pacemaker_ctx(step);
-        let requests = Requests {
-            pool: &self.pool,
-            rules: self.rules(step),
-            time: step.now.time,
-            certified_at: self.chain.last().head.time,
-        };
+        let requests = Requests { pool: &self.pool, rules: self.rules(step), time: step.now.time };
         self.pacemaker.look(&mut ctx, &requests, stalled);
         let effects = ctx.effects;
         self.obey_pacemaker(step, effects);
@@ -153,7 +150,7 @@ impl Seat {
                 Effect::RepeatViewChange => self.agree(step, |pbft, ctx| pbft.send_view_change(ctx)),
                 Effect::Relay(request) => self.relay(step, request),
                 Effect::Forget(request) => self.pool.remove(&request),
-                Effect::LowerStandard => step.throughput.lower_standard(),
+                Effect::StopTiming(request) => self.pool.mark_not_forwarded(&request),
                 Effect::HandOverRequests => self.send_ahead(step),
                 Effect::Rare(what) => step.rare(self.ring(), what),
             }

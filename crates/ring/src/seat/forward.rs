@@ -109,8 +109,9 @@ impl Seat {
         }
     }
 
+    /// A busy leader asks for nothing. The client's own copy is probably waiting to be read, and the client retries.
     pub(super) fn on_holding(&mut self, step: &mut Step, from: ServerId, mut requests: Vec<RequestKey>) {
-        if self.pbft.leader() != self.me {
+        if self.pbft.leader() != self.me || self.is_busy(step.instant()) {
             return;
         }
         requests.truncate(IDS_IN_A_MESSAGE);

@@ -34,8 +34,11 @@ impl Seat {
             Intent::Order => self.wait(step, request, waiter),
             Intent::Witness(_) => self.is_member() && !self.is_decided(&request),
         };
-        if is_open && let Err(declined) = self.take_in(step, request, update, Source::Client(intent)) {
-            step.reply(link, asker.tag, Reply::Declined(declined));
+        if is_open {
+            let refusal = self.take_in(step, request, update, Source::Client(intent)).err();
+            if let Some(declined) = refusal.or(self.word_of_backlog()) {
+                step.reply(link, asker.tag, Reply::Declined(declined));
+            }
         }
     }
 
@@ -48,16 +51,27 @@ impl Seat {
         request: RequestKey,
         author: PublicKey,
     ) {
-        if self.wait(step, request, Waiter { link, asker, early: false }) && self.pool.get(&request).is_none()
-        {
-            let account = self.pool.account_of_author(author);
-            let has_room = self.has_room(step, &account, Source::Client(Intent::Order));
-            step.reply(
-                link,
-                asker.tag,
-                Reply::Declined(if has_room { Declined::Lacking } else { Declined::Busy }),
-            );
+        if !self.wait(step, request, Waiter { link, asker, early: false }) {
+            return;
         }
+        let declined = if self.pool.get(&request).is_none() {
+            let has_room =
+                self.has_room(step, &self.pool.account_of_author(author), Source::Client(Intent::Order));
+            Some(if has_room { Declined::Lacking } else { Declined::Busy })
+        } else {
+            if self.pbft.leader() != self.me {
+                self.forward_and_relay(step, request);
+            }
+            self.word_of_backlog()
+        };
+        if let Some(declined) = declined {
+            step.reply(link, asker.tag, Reply::Declined(declined));
+        }
+    }
+
+    /// For a client whose request we hold. A client takes only the other members' word that the leader is busy.
+    fn word_of_backlog(&self) -> Option<Declined> {
+        self.pacemaker.leader_is_busy().then_some(Declined::LeaderIsBusy)
     }
 
     pub fn on_await(&mut self, step: &mut Step, link: Link, asker: Asker, request: RequestKey, early: bool) {
@@ -154,11 +168,7 @@ impl Seat {
             Source::Client(_) => Class::BestEffort,
             Source::Member(class) => class,
         };
-        // A busy leader's witness costs only memory. More members than that would add copies and no progress.
-        let is_futile = source == Source::Client(Intent::Order)
-            && class == Class::BestEffort
-            && self.pacemaker.leader_is_busy();
-        !is_futile && self.pool.has_room(account, class)
+        self.pool.has_room(account, class)
     }
 
     fn check_update(&self, step: &Step, update: &Update) -> Result<(), Invalid> {

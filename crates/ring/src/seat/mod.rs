@@ -240,6 +240,7 @@ impl Seat {
             certified: self.chain.height(),
             fit: self.may_vote(step) && !self.catch_up.is_copying() && !self.membership.stopping,
             busy: self.is_busy(step.instant()),
+            link_is_full: step.pacer.limit(step.instant()).is_some(),
             delay_ms: step.delay.on_a_save(step.instant(), self.pbft.committee()).as_millis() as u16,
             stocked: self.membership.stocktaking.filter(|found| found.lacking == 0).map(|found| found.epoch),
         }

@@ -118,6 +118,8 @@ impl Seat {
             activity,
             stocktaking: self.membership.stocktaking,
             updates: self.membership.updates,
+            full_link_mbit_s: (step.pacer.limit(step.instant()).filter(|_| self.lead.is_some()))
+                .map(|bytes_per_s| (bytes_per_s * 8e-6) as u32),
             unheard: self
                 .others()
                 .filter(|it| !self.pacemaker.peers().is_alive(step.instant(), *it))

@@ -17,14 +17,19 @@ use crate::blocks::Tip;
 use crate::pace::LEAST_BLOCK_SPACING;
 use crate::pacemaker::HEARTBEAT;
 use crate::pbft::PIPELINE_DEPTH;
-use crate::pool::window::{self, Path, Window};
+use crate::pool::pacer::Feedback;
+use crate::pool::window::Window;
 use crate::step::Step;
 
 /// The spacing of empty blocks while the pipeline is late. They make up for any votes that were lost.
 const LATE_SPACING: Duration = Duration::from_millis(100);
 
-/// Saves of this weight never reach a batch's limits. A full block is followed after the least spacing.
+/// Saves of this weight never reach a batch's limits. A block that leaves requests waiting is followed
+/// after the least spacing.
 const BLOCK_WEIGHT: usize = BATCH_BYTES / 8 * 7;
+
+/// A queue that has stood for this long is more than a burst.
+const STANDING_BACKLOG: Duration = Duration::from_millis(50);
 
 /// A leader says that it is busy for this long after it last had a backlog.
 const BUSY_FOR: Duration = Duration::from_millis(300);
@@ -32,13 +37,20 @@ const BUSY_FOR: Duration = Duration::from_millis(300);
 pub(super) struct Lead {
     tip: Tip,
     last_proposal: Option<Instant>,
-    spacing: Duration,
+    /// The block spacing and the pacer allow no requests to be proposed before this.
+    next_block: Instant,
     next_heartbeat: Instant,
+    /// Of the last block that had requests or was a heartbeat. The lateness of a later block calls for no further
+    /// block, or a slow ring would never fall idle.
+    last_needed: Height,
     window: Window,
     /// The requests of [heavy](crate::pool::Pool::is_heavy) users need room in this as well. It closes first when processors are short,
     /// and so leaves `window` open for everyone else.
     heavy_window: Window,
-    path: Path,
+    /// What the members allow a block before any slack.
+    expected: Duration,
+    /// Since when every block has left requests in the queue.
+    backlog_since: Option<Instant>,
     busy_until: Instant,
 }
 
@@ -47,6 +59,8 @@ pub(super) struct Lead {
 struct Weights {
     all: usize,
     heavy: usize,
+    /// What the requests take on the wire to one member.
+    bytes: usize,
 }
 
 /// A block that has been executed, and is yet to be proposed.
@@ -70,17 +84,17 @@ struct Filled {
 }
 
 impl Seat {
-    pub(super) fn take_the_lead(&mut self, step: &Step, view: View, base: Tip) {
-        let is_first_view = view == self.pbft.committee().first_view;
-        let size = if is_first_view { window::FIRST } else { window::FIRST_AFTER_A_FAILURE };
+    pub(super) fn take_the_lead(&mut self, step: &Step, base: Tip) {
         self.lead = Some(Lead {
             tip: base,
             last_proposal: None,
-            spacing: Duration::ZERO,
+            next_block: step.instant(),
             next_heartbeat: step.instant(),
-            window: Window::new(size),
-            heavy_window: Window::new(size),
-            path: self.pacemaker.path(&self.pacemaker_ctx(step)),
+            last_needed: base.height.next(),
+            window: Window::default(),
+            heavy_window: Window::default(),
+            expected: self.pacemaker.expected_block_time(&self.pacemaker_ctx(step)),
+            backlog_since: None,
             busy_until: Instant::default(),
         });
     }
@@ -88,9 +102,13 @@ impl Seat {
     pub(super) fn on_proposals_certified(&mut self, step: &Step, height: Height) {
         if let Some(mut lead) = self.lead.take() {
             let (now, ctx) = (step.instant(), self.pacemaker_ctx(step));
-            lead.path = self.pacemaker.path(&ctx);
-            lead.window.on_certified(now, height, lead.path);
-            lead.heavy_window.on_certified(now, height, self.pacemaker.path_for_heavy_users(&ctx, lead.path));
+            lead.expected = self.pacemaker.expected_block_time(&ctx);
+            lead.window.on_certified(now, height, lead.expected);
+            lead.heavy_window.on_certified(
+                now,
+                height,
+                self.pacemaker.expected_block_time_for_heavy_users(&ctx),
+            );
             self.lead = Some(lead);
         }
     }
@@ -111,9 +129,10 @@ impl Seat {
         let any_ready =
             self.pool.any_queued() && lead.heavy_window.room() > 0 || self.pool.any_light_queued();
         if any_ready && lead.window.room() > 0 || self.pool.any_urgent() {
-            return Some(last + lead.spacing);
+            return Some(lead.next_block);
         }
-        let late = lead.window.late_from(lead.path.expected).map(|late| late.max(last + LATE_SPACING));
+        let late =
+            lead.window.late_from(lead.expected, lead.last_needed).map(|late| late.max(last + LATE_SPACING));
         Some(late.map_or(lead.next_heartbeat, |late| late.min(lead.next_heartbeat)))
     }
 
@@ -126,7 +145,9 @@ impl Seat {
             }
         }
         if let Some(lead) = &mut self.lead
-            && (self.pool.any_queued() && lead.window.room() == 0 || self.pool.has_a_long_queue())
+            && self.pool.any_queued()
+            && (lead.window.room() == 0
+                || lead.backlog_since.is_some_and(|since| step.instant().since(since) > STANDING_BACKLOG))
         {
             lead.busy_until = step.instant() + BUSY_FOR;
         }
@@ -135,13 +156,26 @@ impl Seat {
     fn draft_block(&mut self, step: &mut Step) {
         let (rules, view, time) = (self.rules(step), self.pbft.view(), step.now.time);
         let lead = self.lead.as_ref().expect("only a leader proposes");
-        let (parent, room) = (lead.tip, Weights { all: lead.window.room(), heavy: lead.heavy_window.room() });
-        let (updates, weight) = self.take_updates(room);
+        let (parent, followers) = (lead.tip, self.others().count().max(1));
+        let bytes = step.pacer.block_bytes(step.pace.block_spacing()) / followers;
+        let (updates, weight) =
+            self.take_updates(Weights { all: lead.window.room(), heavy: lead.heavy_window.room(), bytes });
+        let (now, faults) = (step.instant(), self.pbft.committee().faults());
+        let tcp = &step.context.tcp_feedback;
+        let feedback = Feedback {
+            queueing: tcp.queueing(self.others(), faults),
+            delivered_bytes: tcp.delivered_bytes(),
+        };
+        let paced = step.pacer.on_proposed(now, weight.bytes * followers, feedback);
+        let spacing = if self.pool.any_queued() { LEAST_BLOCK_SPACING } else { step.pace.block_spacing() };
         if let Some(lead) = &mut self.lead {
-            lead.last_proposal = Some(step.instant());
-            lead.next_heartbeat = step.instant() + until_heartbeat(time);
-            lead.spacing =
-                if weight.all < BLOCK_WEIGHT { step.pace.block_spacing() } else { LEAST_BLOCK_SPACING };
+            if !updates.is_empty() || lead.next_heartbeat <= now {
+                lead.last_needed = parent.height.next();
+            }
+            lead.last_proposal = Some(now);
+            lead.next_block = paced.max(now + spacing);
+            lead.next_heartbeat = now + until_heartbeat(time);
+            lead.backlog_since = self.pool.any_queued().then(|| lead.backlog_since.unwrap_or(now));
         }
         let base = self.chain.executed(&parent.hash).expect("a leader holds its tip");
         let (draft, epoch) = (rules.draft(&base.head, &base.state, view, time), rules.committee.epoch);
@@ -157,11 +191,13 @@ impl Seat {
     fn take_updates(&mut self, room: Weights) -> (Vec<(RequestKey, Update)>, Weights) {
         let (mut updates, mut weight) = (Vec::new(), Weights::default());
         while weight.all < BLOCK_WEIGHT
+            && weight.bytes < room.bytes
             && (weight.all < room.all || self.pool.any_urgent())
             && let Some(request) = self.pool.dequeue(weight.heavy < room.heavy)
         {
             let pending = self.pool.get(&request).expect("only a pooled request is dequeued");
             weight.all += pending.weight;
+            weight.bytes += pending.wire_bytes;
             if self.pool.is_heavy(&pending.account) {
                 weight.heavy += pending.weight;
             }

@@ -64,6 +64,7 @@ fn m2_m3_a_leaver_keeps_its_data_and_key_until_the_next_epoch_has_a_head_and_all
         certified: last.height,
         fit: true,
         busy: false,
+        link_is_full: false,
         delay_ms: 0,
         stocked: Some(epoch),
     };
@@ -142,6 +143,7 @@ fn a_view_change_that_ends_its_epoch_does_not_count_in_the_next() {
             certified,
             fit: true,
             busy: false,
+            link_is_full: false,
             delay_ms: 0,
             stocked: None,
         },

@@ -82,6 +82,7 @@ fn boot(peers: &Peers, me: u32, log: &[Blob], now: Now) -> Primary {
         directory: Arc::clone(&peers.rules.directory),
         verifier: peers.rules.verifier.clone(),
         disk: Arc::new(Empty),
+        tcp_feedback: Default::default(),
         entropy: Hash::of("entropy", &now.time),
         sign_time: Duration::ZERO,
         sync_time: Duration::ZERO,
@@ -149,6 +150,7 @@ impl Stage {
                 certified,
                 fit: true,
                 busy: self.all_say_busy,
+                link_is_full: false,
                 delay_ms: 0,
                 stocked: None,
             };

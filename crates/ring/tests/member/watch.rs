@@ -267,6 +267,7 @@ fn a_member_complains_of_a_silent_leader_if_a_quorum_is_heard_only_in_turns() {
             certified: tip.height,
             fit: true,
             busy: false,
+            link_is_full: false,
             delay_ms: 0,
             stocked: None,
         };
@@ -360,6 +361,30 @@ fn a_leader_may_say_that_it_is_busy_only_while_it_works_hard() {
         }
         assert_eq!(stage.complaint().is_none(), works_hard);
     }
+}
+
+#[test]
+fn saying_busy_earns_a_leader_more_slack_only_while_it_works_hard() {
+    let time_to_complain = |says_busy, entries_a_block| {
+        let (mut stage, mut tip) = settled();
+        stage.all_say_busy = says_busy;
+        let mut certify_a_block = |stage: &mut Stage| {
+            tip = stage.block_of(&tip, 0, vec![futile(); entries_a_block]);
+            certify(stage, &tip);
+            stage.run_in_steps(Duration::from_millis(20), Duration::from_millis(20));
+        };
+        (0..30).for_each(|_| certify_a_block(&mut stage));
+        let (censored, began) = (request(&mut stage), stage.now.instant);
+        stage.submit(censored);
+        while stage.complaint().is_none() {
+            assert!(stage.now.instant.since(began) < Duration::from_secs(1));
+            certify_a_block(&mut stage);
+        }
+        stage.now.instant.since(began)
+    };
+    let usual = time_to_complain(false, 1);
+    assert_eq!([time_to_complain(true, 1), time_to_complain(false, 50)], [usual; 2]);
+    assert!(time_to_complain(true, 50) >= usual + Duration::from_millis(100));
 }
 
 /// How long the leader gets to censor a request, while these members' echoes are seconds late.

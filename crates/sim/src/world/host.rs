@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use keel_adversary::Adversary;
-use keel_machine::{Instant, Now};
+use keel_machine::{Instant, Now, TcpFeedback};
 use keel_proof::{ServerId, Time};
 
 use super::Node;
@@ -16,6 +16,7 @@ use crate::shape::DAWN;
 pub struct Host {
     pub server: ServerId,
     pub disk: SimulatedDisk,
+    pub tcp_feedback: TcpFeedback,
     pub adversary: Adversary,
     /// Twins throw the same dice, so they do the same for as long as they hear the same.
     pub dice: Dice,
@@ -46,10 +47,11 @@ pub enum Side {
 
 impl Host {
     pub fn new(server: ServerId, dice: Dice, reach: Reach) -> Self {
-        let (disk, adversary, started) = Default::default();
+        let (disk, tcp_feedback, adversary, started) = Default::default();
         Self {
             server,
             disk,
+            tcp_feedback,
             adversary,
             dice,
             skew_ms: 0,

@@ -73,6 +73,12 @@ impl Sim {
             match outcome {
                 Outcome::Later(delay, step) => self.agenda.after(delay, Happening::Transit(step)),
                 Outcome::Arrived((envelope, late)) => self.agenda.after(late, Happening::Arrival(envelope)),
+                Outcome::Measured(route, queueing, bytes) => {
+                    if let (Node::Server(from), Node::Server(to)) = (route.from.node, route.to.node) {
+                        let (host, _) = self.hosts_of(from);
+                        self.hosts[host].tcp_feedback.record(to, queueing, bytes);
+                    }
+                }
             }
         }
     }

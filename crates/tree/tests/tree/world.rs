@@ -142,6 +142,7 @@ impl World {
             directory: self.directory.clone(),
             verifier: Verifier::default(),
             disk,
+            tcp_feedback: Default::default(),
             entropy: Hash::of("entropy", &me),
             sign_time: ms(0),
             sync_time: ms(0),

@@ -35,6 +35,7 @@ fn to_ring(pins: &mut Pins) {
         certified: HEIGHT,
         fit: true,
         busy: false,
+        link_is_full: false,
         delay_ms: 9,
         stocked: Some(Epoch(1)),
     };
@@ -171,6 +172,7 @@ fn replies(pins: &mut Pins) {
         Declined::NotWriter,
         Declined::Invalid(EPOCH, "why".into()),
         Declined::Lacking,
+        Declined::LeaderIsBusy,
     ]);
     use Activity::*;
     pins.variants([Voting, Rejoining, Copying, AwaitingEpoch, Fenced, Retired]);

@@ -229,6 +229,7 @@ pub fn report() -> Report {
         stocktaking: Some(Stocktaking { epoch: EPOCH, bytes: 1, lacking: 2 }),
         updates: 3,
         unheard: vec![SERVER],
+        full_link_mbit_s: Some(100),
     };
     Report {
         voting: VotingKeys { rings: OFFER, catalog: OFFER },

@@ -276,6 +276,7 @@ impl Messages {
             certified,
             fit: true,
             busy: true,
+            link_is_full: false,
             delay_ms: 0,
             stocked: None,
         };

@@ -178,7 +178,7 @@ kinds! {
         Crowded(ring),
         Outcomes(outcomes),
     }
-    Declined { Busy, Lacking, Behind(time), NoQuorum, NotHere(successions), NoContent, Full, NotWriter, Invalid(epoch, why) }
+    Declined { Busy, Lacking, LeaderIsBusy, Behind(time), NoQuorum, NotHere(successions), NoContent, Full, NotWriter, Invalid(epoch, why) }
 }
 
 structures! {
@@ -191,7 +191,7 @@ structures! {
     NewView { view, changes, base }
     Outcomes { certificate, nodes, proofs }
     Parcel { block, contents }
-    Progress { ring, epoch, view, certified, fit, busy, delay_ms, stocked }
+    Progress { ring, epoch, view, certified, fit, busy, link_is_full, delay_ms, stocked }
     Push { blocks, tip, more }
     Read { tag, pass, ring, epoch, floor, not_before, nonce, query, span, patience_ms, held }
     Relay { from, to }

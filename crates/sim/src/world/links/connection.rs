@@ -4,12 +4,12 @@
 //! starts at ten packets and doubles in each round trip that fills it. As under BBR, an idle connection keeps its
 //! window. `keel_net` pads a new connection for batches between two primaries, so such a connection starts warm.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use keel_wire::Lane;
 
-use super::{PAYLOAD_BYTES, Route};
+use super::{Hop, PAYLOAD_BYTES, Route};
 
 const FIRST_WINDOW_BYTES: u64 = 10 * PAYLOAD_BYTES;
 
@@ -25,6 +25,10 @@ pub struct Connection<T> {
     pub route: Route,
     /// When all that has reached the receiver's kernel will be in order.
     pub in_order_at: Duration,
+    /// A full queue has dropped a packet, which the receiver has yet to miss.
+    pub has_overflowed: bool,
+    /// The latest wait that the sender knows of, at each limited link.
+    pub queueing: BTreeMap<Hop, Duration>,
     /// Each with the place in the stream where it ends.
     messages: VecDeque<(u64, T)>,
     /// Places in the stream. Each is at most the one before.
@@ -38,16 +42,17 @@ pub struct Connection<T> {
 
 impl<T> Connection<T> {
     pub fn new(route: Route) -> Self {
-        let is_padded = route.lane == Lane::Batches && route.from.is_primary && route.to.is_primary;
         Self {
             route,
             in_order_at: Duration::ZERO,
+            has_overflowed: false,
+            queueing: BTreeMap::new(),
             messages: VecDeque::new(),
             written: 0,
             sent: 0,
             received: 0,
             acknowledged: 0,
-            window: if is_padded { PADDED_WINDOW_BYTES } else { FIRST_WINDOW_BYTES },
+            window: if route.carries_proposals() { PADDED_WINDOW_BYTES } else { FIRST_WINDOW_BYTES },
             most_in_flight: 0,
         }
     }

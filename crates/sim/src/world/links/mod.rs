@@ -2,7 +2,7 @@
 //!
 //! - A limited link has one first-in, first-out queue, in which votes wait like everything else. While the queue
 //!   is full, the connections take turns at the room that comes free. That stands for the fair shares that TCP
-//!   reaches by losing packets there.
+//!   reaches by losing packets there. A connection that finds the queue full also loses a packet.
 //! - A lost packet arrives a round trip late, and holds up the bytes behind it. It does not shrink the window,
 //!   so the congestion control is nearer to BBR than to Reno.
 
@@ -69,11 +69,18 @@ pub enum Step {
     Acknowledge(ConnectionId, u64),
     /// The link's full queue has room again.
     Refill(LinkId),
+    /// The sender learns, from an acknowledgement, that bytes waited this long in the queue at this hop.
+    Measure(ConnectionId, Hop, Duration),
+    /// The sender learns that these bytes have reached the receiver's kernel, in order or not.
+    Delivered(ConnectionId, u64),
 }
 
 pub enum Outcome<T> {
     Later(Duration, Step),
     Arrived(T),
+    /// The queueing delay that the sender now sees on a connection that carries proposals, and the bytes that
+    /// it has just learnt were delivered.
+    Measured(Route, Duration, u64),
 }
 
 /// The places that bytes pass, in order. The first two and the next two are a route's delay apart.
@@ -123,6 +130,17 @@ impl Default for Capacity {
     }
 }
 
+impl Capacity {
+    /// The lab's `campus.toml`.
+    pub fn campus() -> Self {
+        Self {
+            primary_mbit_s: Some(1000),
+            site: SiteLink { mbit_s: None, loss_percent: 0.01 },
+            ..Self::default()
+        }
+    }
+}
+
 impl<T> Links<T> {
     pub fn new(capacity: Capacity, dice: Dice) -> Self {
         let (degraded, routes, connections, links) = Default::default();
@@ -165,6 +183,14 @@ impl<T> Links<T> {
         match step {
             Step::Reach(id, hop, bytes) => self.reach(now, id, hop, bytes, out),
             Step::Refill(link) => self.refill(now, link, out),
+            Step::Measure(id, hop, wait) => {
+                self.connections.entry(id).and_modify(|connection| _ = connection.queueing.insert(hop, wait));
+            }
+            Step::Delivered(id, bytes) => {
+                if let Some(Connection { route, queueing, .. }) = self.connections.get(&id) {
+                    out.push(Outcome::Measured(*route, queueing.values().sum(), bytes));
+                }
+            }
             Step::Acknowledge(id, bytes) => {
                 self.connections.entry(id).and_modify(|connection| connection.acknowledge(bytes));
                 self.fill_window(now, id, out);
@@ -186,6 +212,9 @@ impl<T> Links<T> {
         match (hop, route.link_at(hop).filter(|link| self.mbit_s(*link).is_some())) {
             (Hop::Receiver, _) => self.receive(id, bytes, out),
             (Hop::Reassembly, _) => {
+                if route.carries_proposals() {
+                    out.push(Outcome::Later(route.delay, Step::Delivered(id, bytes)));
+                }
                 let wait = self.wait_for_lost_packets(now, id, route, bytes);
                 self.move_on(now, wait, id, hop, bytes, out);
             }
@@ -195,7 +224,9 @@ impl<T> Links<T> {
                 let is_refill_planned = !turns.is_empty();
                 turns.extend((!waiting.contains_key(&id)).then_some(id));
                 *waiting.entry(id).or_default() += bytes;
-                if !is_refill_planned {
+                if is_refill_planned {
+                    self.connections.entry(id).and_modify(|connection| connection.has_overflowed = true);
+                } else {
                     self.refill(now, link, out);
                 }
             }
@@ -245,6 +276,11 @@ impl<T> Links<T> {
             let bits = 8 * (bytes + HEADER_BYTES * bytes.div_ceil(PAYLOAD_BYTES));
             *drained_at = now.max(*drained_at) + Duration::from_nanos(1000 * bits / mbit_s);
             let wait = *drained_at - now;
+            if let Some(route) =
+                self.connections.get(&id).map(|it| it.route).filter(|it| it.carries_proposals())
+            {
+                out.push(Outcome::Later(wait + route.round_trip(), Step::Measure(id, link.0, wait)));
+            }
             self.move_on(now, wait, id, link.0, bytes, out);
         }
     }
@@ -261,9 +297,10 @@ impl<T> Links<T> {
         let mut losses =
             |_| std::iter::repeat_with(|| self.dice.rarely(loss_percent)).take_while(|lost| *lost).count();
         let most_losses = (0..bytes.div_ceil(PAYLOAD_BYTES)).map(&mut losses).max().unwrap_or(0);
-        let Some(Connection { in_order_at, .. }) = self.connections.get_mut(&id) else {
+        let Some(Connection { in_order_at, has_overflowed, .. }) = self.connections.get_mut(&id) else {
             return Duration::ZERO;
         };
+        let most_losses = most_losses.max(std::mem::take(has_overflowed).into());
         *in_order_at = (*in_order_at).max(now + route.round_trip() * most_losses as u32);
         *in_order_at - now
     }
@@ -286,6 +323,10 @@ impl<T> Links<T> {
 impl Route {
     fn round_trip(self) -> Duration {
         2 * self.delay
+    }
+
+    fn carries_proposals(self) -> bool {
+        self.lane == Lane::Batches && self.from.is_primary && self.to.is_primary
     }
 
     fn link_at(self, hop: Hop) -> Option<LinkId> {

@@ -43,6 +43,7 @@ impl Bench {
             match outcome {
                 Outcome::Later(delay, step) => self.agenda.after(delay, step),
                 Outcome::Arrived(number) => self.arrived.push((number, self.agenda.now.as_millis())),
+                Outcome::Measured(..) => {}
             }
         }
     }
@@ -86,7 +87,8 @@ fn a_vote_waits_for_a_full_queue_but_not_for_another_lanes_backlog() {
     bench.send([0, 1], Lane::Votes, 200, 1);
     bench.send([0, 1], Lane::Batches, 200, 2);
     bench.run_for(10);
-    assert!((1125..1130).contains(&bench.arrival_ms(1)), "{:?}", bench.arrived);
+    // 100 ms in the queue, 25 on the way, and a round trip for the packet that the full queue drops.
+    assert!((1175..1180).contains(&bench.arrival_ms(1)), "{:?}", bench.arrived);
     assert!(bench.arrival_ms(2) > 4000);
 }
 
