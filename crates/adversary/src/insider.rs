@@ -102,6 +102,10 @@ impl Insider {
         self.part == Part::Ring && self.leader(ring) == Some(self.me())
     }
 
+    pub fn rings_led(&self) -> impl Iterator<Item = RingId> + '_ {
+        self.rings.keys().copied().filter(|ring| self.leads(*ring))
+    }
+
     /// Under the real voting key. A server that has none in this ring makes do with its identity key.
     pub fn seal(&self, ring: RingId, claim: Claim) -> Option<Seal> {
         let committee = self.committee(ring)?;

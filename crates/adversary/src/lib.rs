@@ -35,6 +35,10 @@ pub enum Attack {
     SlowLeader { delay: Option<Duration> },
     /// Searches for that delay too, but takes no warning short of a complaint.
     RashLeader,
+    /// Searches for that delay while it passes for a hard-working leader behind a full link.
+    ImitateCongestion,
+    /// Passes for such a leader, and really fills its link, with junk.
+    FillOwnLink,
     /// Ignores a tenth of the users.
     Censor,
     /// Keeps its proposals from f members of each ring that it leads.

@@ -46,6 +46,9 @@ enum Measure {
         /// For the attacks and faults. Each shortage has a load of its own.
         #[arg(long, default_value = "40")]
         saves_per_s: NonZero<u32>,
+        /// Run the attacks and faults on links of 1 Gbit/s that lose one packet in 10,000
+        #[arg(long)]
+        campus: bool,
         /// Replay this one seed, and tell what happens in it.
         #[arg(long, conflicts_with = "seeds")]
         seed: Option<u64>,
@@ -66,16 +69,18 @@ enum Measure {
 impl Measure {
     fn run(self, threads: usize) -> bool {
         match self {
-            Self::Trials { rows: wanted, seeds, saves_per_s, seed, trace } => {
+            Self::Trials { rows: wanted, seeds, saves_per_s, campus, seed, trace } => {
+                let links = campus.then(keel_sim::Capacity::campus);
                 let (mut rows, mut shortages) = (trial::rows(), trial::congestion_rows());
                 rows.retain(|row| is_among(row.name, &wanted));
                 shortages.retain(|row| !wanted.is_empty() && is_among(row.name, &wanted));
                 let Some(seed) = seed else {
-                    return (rows.is_empty() || trial::table(&rows, saves_per_s.get(), 0..seeds, threads))
+                    return (rows.is_empty()
+                        || trial::table(&rows, saves_per_s.get(), links, 0..seeds, threads))
                         & (shortages.is_empty() || trial::congestion_table(&shortages, 0..seeds, threads));
                 };
                 rows.iter().all(|row| {
-                    let figures = row.trial(saves_per_s.get(), seed).run(trace);
+                    let figures = row.trial(saves_per_s.get(), seed).or_on(links).run(trace);
                     println!("{}: {figures:.1?}", row.name);
                     (row.bar)(&figures)
                 }) && shortages.iter().all(|row| {

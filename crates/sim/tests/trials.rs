@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use keel_adversary::Attack;
 use keel_proof::Condition;
-use keel_sim::trial::{CacheTrial, Harm, Trial, Victims, rows};
+use keel_sim::trial::{CacheTrial, Congestion, Harm, Trial, Victims, congestion_rows, rows};
 use keel_sim::{Ask, Capacity, Detail, Processors, Shape, Sim};
 
 fn meets_its_bar(name: &str, seed: u64, seconds: u64) {
@@ -33,6 +33,18 @@ fn a_leader_gets_to_sit_on_under_one_save_in_a_hundred() {
 #[test]
 fn so_does_one_that_searches_rashly() {
     (0..2).for_each(|seed| meets_its_bar("slow, searching rashly", seed, 15));
+}
+
+#[test]
+fn a_leader_that_imitates_a_full_link_gains_no_more_than_the_bar() {
+    meets_its_bar("imitate a full link", 0, 6);
+}
+
+#[test]
+fn four_times_what_a_link_holds_replaces_no_leader() {
+    let row = congestion_rows().into_iter().find(|row| row.name.contains("four times what 100")).unwrap();
+    let figures = Congestion { length: Duration::from_secs(2), ..row.trial }.run("tokyo", 0, Detail::Nothing);
+    assert!((row.bar)(&figures), "{figures:?}");
 }
 
 #[test]
@@ -86,15 +98,20 @@ fn a_follower_that_leaves_a_parent_asks_the_next_for_its_blocks_at_once() {
 }
 
 /// A tenth of a second's work for the leader's processor, and as much for its link, arrives at once.
+/// The last of several bursts is timed, since the pacer starts at the speed of this link even where links are free.
 #[test]
 fn finite_links_and_processors_each_delay_a_burst_and_replay_exactly() {
     let burst = |links, processors| {
         let mut sim = Sim::new(0, Shape { links, processors, ..Shape::tolerating(1) }, Detail::Nothing);
-        let began = sim.now();
-        let save = |nth| Ask::Save(sim.file(&format!("{nth}")), vec![nth; 4096].into(), Condition::Always);
-        let saves: Vec<_> = (0..100).map(save).collect();
-        let calls: Vec<_> = saves.into_iter().map(|save| sim.ask(1, save)).collect();
-        assert!(calls.into_iter().all(|call| sim.wait(call).outcome().is_some()));
+        let mut began = sim.now();
+        for _ in 0..6 {
+            began = sim.now();
+            let save =
+                |nth| Ask::Save(sim.file(&format!("{nth}")), vec![nth; 4096].into(), Condition::Always);
+            let saves: Vec<_> = (0..100).map(save).collect();
+            let calls: Vec<_> = saves.into_iter().map(|save| sim.ask(1, save)).collect();
+            assert!(calls.into_iter().all(|call| sim.wait(call).outcome().is_some()));
+        }
         assert_eq!(sim.check(), Ok(()));
         (sim.now() - began, sim.digest())
     };

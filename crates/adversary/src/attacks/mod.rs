@@ -1,5 +1,6 @@
 //! The attacks.
 
+mod congestion;
 mod costly_blocks;
 mod equivocate;
 mod false_load;
@@ -30,6 +31,8 @@ pub(crate) fn tactic(attack: Attack) -> Box<dyn Tactic> {
         Attack::SlowRelay { delay } => Box::new(withhold::Slow::new(Part::Depot, delay)),
         Attack::SlowLeader { delay } => Box::new(slow_leader::SlowLeader::new(delay)),
         Attack::RashLeader => Box::new(slow_leader::SlowLeader::rash()),
+        Attack::ImitateCongestion => Box::new(congestion::Congestion::imitated()),
+        Attack::FillOwnLink => Box::new(congestion::Congestion::self_inflicted()),
         Attack::CostlyBlocks => Box::<costly_blocks::CostlyBlocks>::default(),
         Attack::Lie => Box::<lie::Lie>::default(),
         Attack::Mutate => Box::new(mutate::Mutate),

@@ -190,6 +190,8 @@ fn attack(fault: &Binding) -> Attack {
         FaultKind::SlowLeader => Attack::SlowLeader { delay },
         FaultKind::Censor => Attack::Censor,
         FaultKind::Starve => Attack::Starve,
+        FaultKind::ImitateCongestion => Attack::ImitateCongestion,
+        FaultKind::FillOwnLink => Attack::FillOwnLink,
         FaultKind::CostlyBlocks => Attack::CostlyBlocks,
         FaultKind::FalseBusy => Attack::FalseBusy,
         FaultKind::FalseLoad => Attack::FalseLoad,

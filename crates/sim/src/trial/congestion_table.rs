@@ -50,7 +50,7 @@ pub fn congestion_rows() -> Vec<CongestionRow> {
         fault: None,
         length: Duration::from_secs(10),
     };
-    let campus = Congestion { links: Capacity { primary_mbit_s: Some(1000), ..lossy(0.01) }, ..usual };
+    let campus = Congestion { links: Capacity::campus(), ..usual };
     let bulk_copy =
         |mbit_s| Congestion { links: narrow(mbit_s), load: Load::BulkCopy { open: 2048 }, ..usual };
     let full_link = |saves_per_s| Congestion { links: narrow(100), load: saves(saves_per_s), ..usual };

@@ -1,7 +1,7 @@
 //! Trials: one fault, on the lab's round trips, under a steady load, held to a bar.
 //!
 //! Where a storm asks whether the answers are right, a trial asks what the fault costs. In a [`Trial`] processors
-//! and bandwidth are free, so the figures are those of the protocol alone. In a [`Congestion`] they are the limit.
+//! and by default bandwidth are free, so the figures are those of the protocol alone. In a [`Congestion`] they are the limit.
 
 mod caches;
 mod comparison;
@@ -25,7 +25,7 @@ pub use figures::Figures;
 pub use flood::Flood;
 pub use table::{Row, cache_table, rows, table};
 
-use crate::{Ask, Detail, Shape, Sim, Weather};
+use crate::{Ask, Capacity, Detail, Shape, Sim, Weather};
 
 const RING: RingId = RingId(1);
 const HOME: ServerId = ServerId(1);
@@ -61,6 +61,8 @@ pub enum Fault {
 #[derive(Clone, Copy, Debug)]
 pub struct Trial {
     pub fault: Fault,
+    /// `None` for links that cost only their delay.
+    pub links: Option<Capacity>,
     pub home: &'static str,
     /// Four in five come from the home site.
     pub saves_per_s: u32,
@@ -69,8 +71,13 @@ pub struct Trial {
 }
 
 impl Trial {
+    /// On these links, unless the trial has links of its own.
+    pub fn or_on(self, links: Option<Capacity>) -> Self {
+        Self { links: self.links.or(links), ..self }
+    }
+
     pub fn run(self, detail: Detail) -> Figures {
-        let mut shape = Shape::tidewater(self.home);
+        let mut shape = Shape { links: self.links, ..Shape::tidewater(self.home) };
         if matches!(self.fault, Fault::SlowSigners) {
             shape.sign_time = Duration::from_millis(80);
         }

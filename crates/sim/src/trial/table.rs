@@ -9,7 +9,7 @@ use keel_adversary::Attack;
 use parking_lot::Mutex;
 
 use super::{CacheFigures, CacheTrial, Fault, Figures, Flood, Trial};
-use crate::Detail;
+use crate::{Capacity, Detail};
 
 pub(super) const HOMES: [&str; 3] = ["tokyo", "singapore", "miami"];
 
@@ -59,6 +59,8 @@ pub fn rows() -> Vec<Row> {
         row("slow by 300 ms", slow(300), attacked),
         row("slow by 500 ms", slow(500), attacked),
         row("slow by 2 s", slow(2000), attacked),
+        row("imitate a full link", Fault::Leaders(Attack::ImitateCongestion), attacked),
+        row("fill its own link", Fault::Leaders(Attack::FillOwnLink), attacked),
         row("censor", Fault::Leaders(Attack::Censor), attacked),
         row("equivocate", Fault::Leaders(Attack::Equivocate), attacked),
         row("starve", Fault::Leaders(Attack::Starve), attacked),
@@ -84,7 +86,10 @@ pub fn rows() -> Vec<Row> {
 
 impl Row {
     pub fn trial(&self, saves_per_s: u32, seed: u64) -> Trial {
+        // A leader cannot fill a link that has no limit.
+        let needs_links = matches!(self.fault, Fault::Leaders(Attack::FillOwnLink));
         Trial {
+            links: needs_links.then(Capacity::campus),
             fault: self.fault,
             home: HOMES[seed as usize % HOMES.len()],
             saves_per_s,
@@ -95,15 +100,21 @@ impl Row {
 }
 
 /// A line for each row, as it is done. Returns whether every trial met its bar.
-pub fn table(rows: &[Row], saves_per_s: u32, seeds: Range<u64>, threads: usize) -> bool {
+pub fn table(
+    rows: &[Row],
+    saves_per_s: u32,
+    links: Option<Capacity>,
+    seeds: Range<u64>,
+    threads: usize,
+) -> bool {
     println!(
         "| worst of the seeds, in ms | p99 excess | p99 wait | longest wait | stall | leader replaced | missed by |"
     );
     println!("|---|---|---|---|---|---|---|");
     let mut met = true;
     for row in rows {
-        let results =
-            each_seed(seeds.clone(), threads, |seed| row.trial(saves_per_s, seed).run(Detail::Nothing));
+        let trial = |seed| row.trial(saves_per_s, seed).or_on(links);
+        let results = each_seed(seeds.clone(), threads, |seed| trial(seed).run(Detail::Nothing));
         met &= results.iter().all(|(_, figures)| (row.bar)(figures));
         println!("{}", line(row, &results));
     }

@@ -158,6 +158,8 @@ pub enum FaultKind {
     Censor,
     Starve,
     CostlyBlocks,
+    ImitateCongestion,
+    FillOwnLink,
     FalseBusy,
     FalseLoad,
     SlowFeed,
