@@ -90,6 +90,19 @@ keel-lab run lab/workloads/peak.toml --set files=20000 --set duration_s=7 --set 
 
 At peak the primaries took 13.3 cores on `02c861d`, and 12.0 on `9ebf2b3`. The host took 13 core-seconds from each of those runs, so their waits say little.
 
+## Threads for the network, and pushes on one tick
+
+Three clusters ran side by side on a crowded machine, each at `peak.toml --load 0.15`, twice. The variants were switches in one build, which we did not keep.
+
+| variant | the primaries' cores |
+|---|---|
+| two threads | 4.71, 3.42 |
+| four threads | 5.05, 3.66 |
+| two, and all rings' pushes to secondaries on the same tick of the clock, so that they share writes | 4.69, 3.42 |
+
+The tick gained nothing. Two threads were nearly full at 20,000 saves a second, and each further one costs a lightly loaded primary 3 to 4%. So a primary has three from 8 cores
+up. `threads` in `server.toml` overrides that.
+
 ## What is left
 
 - **An idle primary** took 8% of a core on a quiet machine, with the lab's delay line, and woke 1,500 times a second. A wake-up costs about 50 µs there, so 1% allows 200. Pulses

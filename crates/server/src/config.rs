@@ -60,14 +60,16 @@ impl Config {
         Duration::from_millis(self.sync_ms)
     }
 
-    /// Few, since each idle thread that is woken to look for work costs as much as a small message.
+    /// Few, since each idle thread that is woken to look for work costs as much as a small message. Two of them
+    /// and the rest of a busy primary fill four cores.
     pub(crate) fn network_threads(&self, role: Role) -> usize {
-        let wanted = match (self.threads, role) {
-            (0, Role::Primary) => 2,
+        let cores = std::thread::available_parallelism().map_or(1, NonZero::get);
+        match (self.threads, role) {
+            (0, Role::Primary) if cores >= 8 => 3,
+            (0, Role::Primary) => cores.min(2),
             (0, Role::Secondary) => 1,
-            (chosen, _) => return chosen,
-        };
-        std::thread::available_parallelism().map_or(1, NonZero::get).min(wanted)
+            (chosen, _) => chosen,
+        }
     }
 
     pub(crate) fn memory(&self, role: Role) -> Shares {
