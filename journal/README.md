@@ -31,6 +31,8 @@ Then come the problem, the options, the figures, and our wrong guesses. Those ar
 - [When a client stops waiting](when-a-client-stops-waiting.md), and [reading past bad caches](reading-past-bad-caches.md)
 - [Renaming files](renaming-files.md): one request, and what that did to the collector
 - [Bounding a read](bounding-a-read.md): tokens, doubling waits, and no exemption
+- [A stampede](a-stampede.md): 12,000 clients after a pause or a restart, and which mechanisms are missed
+- [Abridged answers](abridged-answers.md): a read names what its client holds
 - [Moving large files](moving-large-files.md): one uplink, seven members
 - [Syncing a folder](syncing-a-folder.md): which side changed, and links that lead outside
 - [Private projects](private-projects.md): keys that no server vouches for, and the attack on the design

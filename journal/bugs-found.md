@@ -504,7 +504,7 @@ profile before each request and writes it before each answer, with one write for
 ## A link was shown the head that had ended an epoch
 
 - **Symptom.** Found by reading. For up to 250 ms after a split, a server could answer under the head that made it, which readers refuse.
-- **Cause.** That head's lineage already has the next epoch, and lineages were what `tree/src/serve/shown.rs` compared.
+- **Cause.** That head's lineage already has the next epoch, and lineages were what `tree/src/serve/shown.rs`, now `recent.rs`, compared.
 - **Fix.** The older head must itself be of the newest epoch.
 - **Test.** `a_link_is_not_shown_the_head_that_ended_an_epoch_once_the_next_has_one`.
 

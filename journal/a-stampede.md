@@ -1,0 +1,66 @@
+# A stampede
+
+**Decided:** all clients together have one share of a server's network threads. While an account's queue stands, its newest read goes first, and stale reads are dropped. Connections are accepted no faster than handshakes end.
+**Status:** holds. **Code:** `net/src/accept/turns.rs`, `machine/src/backlog.rs`, `net/src/accept/handshakes.rs`.
+
+## The collapse was not the reads'
+
+With 1,200 separate clients, and cores 20% above the need, a ring never recovered from a pause of 2 s (`cargo xtask sim trials "on slow cores"`). We expected to find hedged reads on the primaries.
+A count of each server's time by kind of message showed reads at under 1%. After the pause, 11,000 messages of clients stood unread at the leader. The network's threads read for each account in turn, so a
+vote got one turn in 1,200, and the leader was replaced. Each successor met the same crowd.
+
+The real server had the same flaw in a milder form: each sponsor had four turns, and nothing bounded the sponsors. Now all clients together have eight turns of 0.5 ms.
+
+| one seed | saves a second, of 1,640 | unanswered | p99 excess, s | leaders replaced |
+|---|---|---|---|---|
+| before | 510 | 23,458 | 20.7 | 8 |
+| one share for all clients | 1,617 | 0 | 5.3 | 1 |
+
+That ended the collapse, but did not meet the bar of 10 s. The rest was the policy on saves: waiting saves were offered again 10,000 times a second, which took 40% of the leader's network threads.
+And a backlog of 3,200 saves, with room for 300 more a second, takes 10.7 s to clear however little is wasted.
+
+## Stale reads
+
+A server that works through a long queue oldest first answers only reads whose clients have asked elsewhere. So once an account's oldest read has waited 40 ms, its newest goes first.
+A read names its patience, 1 s at first and doubling with each late server, and is dropped after that.
+
+- The patience is a length of time, counted from the read's arrival. A time of day would count the wait in the socket too, but a client's clock may be off by most of a minute.
+- A dropped read gets no reply. "Busy" would send it on to another server at once, where silence leaves it to the doubling waits that [bound a read](bounding-a-read.md).
+
+## 12,000 handshakes
+
+A server keeps 1,024 handshakes, and the oldest makes way for a new one, so that silent connections keep nobody out. Clients redial a server that is down two or three times a second. So after a restart,
+each new connection displaced a handshake before it could end. Other members' handshakes were among them.
+
+We started one server on loopback, under 12,000 dialling clients in one process. The machine was crowded, and each is one run unless it says otherwise.
+
+| | clients connected |
+|---|---|
+| before, two runs | 380 and 218, after 30 s |
+| a handshake is not displaced in its first 400 ms | 3,093 after 30 s |
+| after each 32 new connections, the handshakes' thread first does the work that it has | all after 9 s |
+| both (kept) | all after 8 s |
+
+The 400 ms are for the wide area, which this trial lacks: a fast server starts 1,024 handshakes in less than one long round trip. That is reasoned, and not measured.
+The price is that silent connections, at over 2,560 a second, now fill the kernel's queue, where before they were accepted and displaced.
+
+## Which mechanisms are missed
+
+We switched each off in turn, and ran the tests of the client's core and of the tree, and ten rows of `cargo xtask sim caches` with one seed. The figures are p99 waits of reads, in ms.
+
+| switched off | a test fails | the trials |
+|---|---|---|
+| tokens for early hedges | yes | three rows miss, at up to 1,050 |
+| probation for a parent that trails a little | yes | two rows miss: its child never catches up |
+| leaving a parent that skips pushes | yes | one row misses |
+| moving to a spare secondary | yes | members serve 87% of reads in place of 7% |
+| hurrying a push | yes | 21 in place of 8, with no fault |
+| pulling content while a read is held | yes | 49 in place of 43 at the site without a member |
+| probes of a silent server | yes | 117 in place of 43 in one row |
+| setting a token aside; not waiting for a poor server without one | no | 115 and 116 in place of 43 in one row |
+| holding reads at a busy server; carrying a doubled wait over | yes | no clear change: the trials have no busy server |
+| a second opinion before a copy; more patience after each move | yes | no change |
+| a slack that follows the answers | no | no clear change. Saves and fresh reads need it for slow signers |
+| forgiving a secondary that the member overtook | no | no clear change |
+
+The windows of copies and of clients' transfers had one rule, and are now one type (`machine/src/flow/window.rs`). The depot's window goes by echoes on another lane, and stays apart.
