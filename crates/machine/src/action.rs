@@ -4,7 +4,7 @@ use keel_proof::content::ChunkId;
 use keel_proof::{Blob, Hash, KeyRange, RingId, SecretKey, ServerId, Time};
 use keel_wire::Message;
 
-use crate::{Event, Job, Lease, Lookup, Notice, Part, Peer, Snapshot};
+use crate::{Event, Job, Lease, Lookup, Notice, Part, Peer, PrefetchClass, Snapshot};
 
 #[derive(Clone)]
 pub enum Action {
@@ -21,7 +21,7 @@ pub enum Action {
     /// part's earlier writes are durable. A ring's checkpoint never moves to a lower epoch, or down within one.
     Checkpoint(Ticket, Vec<Snapshot>),
     /// Runs these lookups side by side, on other threads. Answered by `Prefetched`, for this ticket alone.
-    Prefetch(Ticket, Vec<Lookup>),
+    Prefetch(Ticket, PrefetchClass, Vec<Lookup>),
     /// Answered by `Signed`. A server makes one signature at a time.
     Sign(SecretKey, Hash),
     /// Runs on a worker thread, and is answered by `Computed`.

@@ -42,7 +42,7 @@ pub use hedges::{HedgeTimer, Hedges};
 pub use job::{Job, JobOutput};
 pub use keel_wire::admin::Space;
 pub use lease::{Lease, Leases};
-pub use prefetch::{Lookup, Prefetcher};
+pub use prefetch::{Lookup, PrefetchClass, Prefetcher};
 pub use rare_event::RareEvent;
 pub use standing::Standing;
 pub use tcp_feedback::TcpFeedback;

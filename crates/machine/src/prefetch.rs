@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use crate::{Action, Disk, Ticket};
 
-/// The most lookups that a part may have under way. This bounds both their queue and the memory of the waiting work.
+/// The most lookups of one class that a part may have under way. This bounds both their queue and the memory of the waiting work.
 const MOST_LOOKUPS: usize = 4096;
 
 /// Waiting work counts as one more lookup for each so many bytes that it holds.
@@ -21,11 +21,26 @@ pub struct Lookup(Arc<ReadDisk>);
 
 type ReadDisk = dyn Fn(&dyn Disk) + Send + Sync;
 
+/// Each class has its own threads and its own limit, so that no small read waits behind a download or a copy.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum PrefetchClass {
+    Small,
+    Bulk,
+}
+
 /// A part's work that waits for its lookups.
 pub struct Prefetcher<T> {
     last: Ticket,
-    /// Each with what it counts towards [`MOST_LOOKUPS`]. Cancelled work is `None`, and counts until its lookups finish.
-    waiting: BTreeMap<Ticket, (Option<T>, usize)>,
+    waiting: BTreeMap<Ticket, Waiting<T>>,
+    /// By class.
+    loads: [usize; 2],
+}
+
+struct Waiting<T> {
+    /// `None` once it is cancelled. Its load counts until its lookups finish.
+    work: Option<T>,
+    class: PrefetchClass,
+    /// What it counts towards [`MOST_LOOKUPS`].
     load: usize,
 }
 
@@ -41,7 +56,7 @@ impl Lookup {
 
 impl<T> Default for Prefetcher<T> {
     fn default() -> Self {
-        Self { last: Ticket(0), waiting: BTreeMap::new(), load: 0 }
+        Self { last: Ticket(0), waiting: BTreeMap::new(), loads: [0; 2] }
     }
 }
 
@@ -51,27 +66,39 @@ impl<T> Prefetcher<T> {
     /// Gives `work` back if there is nothing to look up, or no room. The caller then does the work at once, and may
     /// have to wait for the disk. So an overload is slower, but loses nothing.
     pub fn start(&mut self, work: T, bytes: usize, lookups: Vec<Lookup>, out: &mut Vec<Action>) -> Option<T> {
-        if lookups.is_empty() || self.load >= MOST_LOOKUPS {
+        self.start_in(PrefetchClass::Small, work, bytes, lookups, out)
+    }
+
+    /// As [`Self::start`], for either class.
+    pub fn start_in(
+        &mut self,
+        class: PrefetchClass,
+        work: T,
+        bytes: usize,
+        lookups: Vec<Lookup>,
+        out: &mut Vec<Action>,
+    ) -> Option<T> {
+        if lookups.is_empty() || self.loads[class as usize] >= MOST_LOOKUPS {
             return Some(work);
         }
         let load = lookups.len() + bytes / BYTES_PER_LOOKUP;
-        self.load += load;
+        self.loads[class as usize] += load;
         self.last.0 += 1;
-        self.waiting.insert(self.last, (Some(work), load));
-        out.push(Action::Prefetch(self.last, lookups));
+        self.waiting.insert(self.last, Waiting { work: Some(work), class, load });
+        out.push(Action::Prefetch(self.last, class, lookups));
         None
     }
 
     /// For [`Input::Prefetched`](crate::Input::Prefetched).
     pub fn finish(&mut self, ticket: Ticket) -> Option<T> {
-        let (work, load) = self.waiting.remove(&ticket)?;
-        self.load -= load;
+        let Waiting { work, class, load } = self.waiting.remove(&ticket)?;
+        self.loads[class as usize] -= load;
         work
     }
 
     /// Drops waiting work, such as that of a client that has gone.
     pub fn cancel(&mut self, is_cancelled: impl Fn(&T) -> bool) {
-        self.waiting.values_mut().for_each(|(work, _)| drop(work.take_if(|work| is_cancelled(work))));
+        self.waiting.values_mut().for_each(|it| drop(it.work.take_if(|work| is_cancelled(work))));
     }
 }
 
@@ -80,15 +107,16 @@ mod tests {
     use super::*;
 
     #[test]
-    fn waiting_work_is_bounded_in_lookups_and_in_bytes() {
+    fn waiting_work_is_bounded_in_lookups_and_in_bytes_for_each_class() {
         for (lookups, bytes) in [(MOST_LOOKUPS, 0), (1, MOST_LOOKUPS * BYTES_PER_LOOKUP)] {
             let (mut prefetcher, mut out) = (Prefetcher::default(), Vec::new());
             let some = |count| vec![Lookup::new(|_| ()); count];
             assert_eq!(prefetcher.start("large", bytes, some(lookups), &mut out), None);
             assert_eq!(prefetcher.start("small", 0, some(1), &mut out), Some("small"));
+            assert_eq!(prefetcher.start_in(PrefetchClass::Bulk, "bulk", 0, some(1), &mut out), None);
             assert_eq!(prefetcher.finish(Ticket(1)), Some("large"));
             assert_eq!(prefetcher.start("small", 0, some(1), &mut out), None);
-            assert_eq!(out.len(), 2);
+            assert_eq!(out.len(), 3);
         }
     }
 }

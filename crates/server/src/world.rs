@@ -62,7 +62,7 @@ impl World {
             Action::Write(write) => self.store.write(part, write),
             Action::Sync(ticket) => self.store.sync(part, ticket),
             Action::Checkpoint(ticket, snapshots) => self.store.checkpoint(part, ticket, snapshots),
-            Action::Prefetch(ticket, lookups) => self.store.prefetch(part, ticket, lookups),
+            Action::Prefetch(ticket, class, lookups) => self.store.prefetch(part, ticket, class, lookups),
             Action::Sign(key, digest) => self.signer.sign(part, key, digest),
             Action::Compute(job) => self.workers.run(part, job),
             Action::Notice(Notice::SteppedDown) => self.stepped_down.notify_one(),

@@ -37,7 +37,7 @@ use std::path::Path;
 use std::sync::{Arc, mpsc};
 use std::{io, thread};
 
-use keel_machine::{Disk, Lookup, Part, Recovered, Snapshot, Ticket, Write};
+use keel_machine::{Disk, Lookup, Part, PrefetchClass, Recovered, Snapshot, Ticket, Write};
 use keel_proof::content::ChunkId;
 use keel_proof::{Blob, Directory, Role, Time, Verifier};
 
@@ -56,7 +56,7 @@ use lane::Lane;
 use log::{Contents, Folder, Log};
 use nodes::Collection;
 use queue::Queue;
-use readers::Readers;
+use readers::{BULK_THREADS, Readers, SMALL_THREADS};
 use shared::Shared;
 use wal_writer::thread::WalThread;
 
@@ -85,6 +85,7 @@ pub struct Store {
     /// The ring has its own, so that no vote waits behind a client's read.
     ring_readers: Readers,
     other_readers: Readers,
+    bulk_readers: Readers,
     queues: Vec<(Part, Arc<Queue<Job>>)>,
     /// Dropping it stops the compactor.
     compacting: Option<mpsc::Sender<()>>,
@@ -124,12 +125,14 @@ impl Store {
         let log = (config.role == Role::Primary).then(|| open_log(folder, shared.device));
         let (log, contents) = log.transpose().map_err(at)?.unzip();
         let Contents { records, chunks } = contents.unwrap_or_default();
-        let [ring_readers, other_readers] =
-            ["prefetch-ring", "prefetch"].map(|name| Readers::new(name, shared.clone()));
+        let [ring_readers, other_readers, bulk_readers] =
+            [("prefetch-ring", SMALL_THREADS), ("prefetch", SMALL_THREADS), ("prefetch-bulk", BULK_THREADS)]
+                .map(|(name, threads)| Readers::new(name, threads, shared.clone()));
         let mut store = Self {
             shared,
             ring_readers,
             other_readers,
+            bulk_readers,
             queues: Vec::new(),
             compacting: None,
             threads: Vec::new(),
@@ -202,8 +205,12 @@ impl Store {
         self.queue(part).push(Job::Checkpoint(ticket, snapshots), 0, true);
     }
 
-    pub fn prefetch(&self, part: Part, ticket: Ticket, lookups: Vec<Lookup>) {
-        let readers = if part == Part::Ring { &self.ring_readers } else { &self.other_readers };
+    pub fn prefetch(&self, part: Part, ticket: Ticket, class: PrefetchClass, lookups: Vec<Lookup>) {
+        let readers = match class {
+            PrefetchClass::Small if part == Part::Ring => &self.ring_readers,
+            PrefetchClass::Small => &self.other_readers,
+            PrefetchClass::Bulk => &self.bulk_readers,
+        };
         let shared = Arc::clone(&self.shared);
         readers.start(lookups, move || (shared.report)(Completion::Prefetched(part, ticket)));
     }

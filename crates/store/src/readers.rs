@@ -1,4 +1,4 @@
-//! The threads that run one part's prefetches. Each blocks on one read, so together they keep the device's queue full.
+//! The threads that run one kind of prefetch. Each blocks on one read, so together they keep the device's queue full.
 //!
 //! A thread starts only when all the others are busy, so a server whose data fits in memory has none.
 
@@ -9,10 +9,13 @@ use std::thread::{self, JoinHandle};
 use keel_machine::{Disk, Lookup};
 use parking_lot::{Condvar, Mutex, MutexGuard};
 
-const MOST_THREADS: usize = 16;
+pub const SMALL_THREADS: usize = 16;
+/// Large chunks keep a processor busy, at over a gigabyte a second for each thread.
+pub const BULK_THREADS: usize = 4;
 
 pub struct Readers {
     name: &'static str,
+    most_threads: usize,
     pool: Arc<Pool>,
 }
 
@@ -40,8 +43,12 @@ impl Drop for OnFinish {
 }
 
 impl Readers {
-    pub fn new(name: &'static str, disk: Arc<dyn Disk>) -> Self {
-        Self { name, pool: Arc::new(Pool { disk, state: Mutex::default(), queued: Condvar::new() }) }
+    pub fn new(name: &'static str, most_threads: usize, disk: Arc<dyn Disk>) -> Self {
+        Self {
+            name,
+            most_threads,
+            pool: Arc::new(Pool { disk, state: Mutex::default(), queued: Condvar::new() }),
+        }
     }
 
     /// Calls `finished` once every lookup has run.
@@ -49,8 +56,8 @@ impl Readers {
         let (finished, count) = (Arc::new(OnFinish(Box::new(finished))), lookups.len());
         let mut state = self.pool.state.lock();
         state.lookups.extend(lookups.into_iter().map(|lookup| (lookup, Arc::clone(&finished))));
-        for _ in 0..count.min(MOST_THREADS) {
-            if !self.pool.queued.notify_one() && state.threads.len() < MOST_THREADS {
+        for _ in 0..count.min(self.most_threads) {
+            if !self.pool.queued.notify_one() && state.threads.len() < self.most_threads {
                 let pool = Arc::clone(&self.pool);
                 state.threads.extend(thread::Builder::new().name(self.name.into()).spawn(move || pool.run()));
             }
@@ -65,7 +72,7 @@ impl Readers {
 /// Runs lookups on threads of their own, and returns after the last.
 pub fn run_all(disk: &dyn Disk, lookups: &[Lookup]) {
     thread::scope(|scope| {
-        for share in lookups.chunks(lookups.len().div_ceil(MOST_THREADS).max(1)) {
+        for share in lookups.chunks(lookups.len().div_ceil(SMALL_THREADS).max(1)) {
             // A lookup that is not run is only slower later.
             _ = thread::Builder::new().spawn_scoped(scope, move || share.iter().for_each(|it| it.run(disk)));
         }

@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use keel_machine::{Action, Event, Instant, Link, Part, Peer, RareEvent, Snapshot, Ticket};
 use keel_proof::content::CHUNK_BYTES;
+use keel_proof::content::ChunkId;
 use keel_proof::{Attestation, Block, Epoch, Hash, Lineage, RingId, Role, ServerId};
 use keel_rules::{ENTRY_WEIGHT, Error, weight};
 use keel_wire::Tag;
@@ -100,6 +101,11 @@ impl Holding {
     pub fn followed_from(&self, peer: Peer) -> Option<&Snapshot> {
         self.following.as_ref().filter(|following| Peer::Server(following.parent.server()) == peer)?;
         self.chain.as_ref().map(|chain| &chain.snapshot)
+    }
+
+    /// The few large chunks that are served without the disk.
+    pub fn hot_chunks(&self) -> impl Iterator<Item = ChunkId> + '_ {
+        self.reads.contents.hot_chunks()
     }
 
     pub fn is_copying(&self) -> bool {

@@ -5,7 +5,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use keel_machine::{Action, Context, Disk, Lookup, Peer, Prefetcher, Snapshot, Ticket};
+use keel_machine::{Action, Context, Disk, Lookup, Peer, PrefetchClass, Prefetcher, Snapshot, Ticket};
 use keel_proof::content::ChunkId;
 use keel_proof::map::{MissingNode, Node};
 use keel_proof::state::State;
@@ -19,6 +19,9 @@ use crate::pulls::chunks_a_fetch;
 
 /// With more than this waiting, the oldest push is executed at once. That holds back the parents.
 const MOST_PUSH_BYTES: usize = 4 << 20;
+
+/// With this charge, about 250 chunks of downloads and copies may wait. The rest are read in their account's turn.
+const BULK_CHUNK_BYTES: usize = 128 << 10;
 
 #[derive(Default)]
 pub struct Prefetches {
@@ -66,8 +69,9 @@ impl Prefetches {
         if lookups.is_empty() {
             return Some((from, message));
         }
-        let bytes = size_of(&message);
-        match self.prefetcher.start(Waiting::Message(from, message), bytes, lookups, out)? {
+        let (class, bytes_each) = class_of(&message);
+        let bytes = size_of(&message) + lookups.len() * bytes_each;
+        match self.prefetcher.start_in(class, Waiting::Message(from, message), bytes, lookups, out)? {
             Waiting::Message(from, message) => Some((from, message)),
             Waiting::Push(_) => None,
         }
@@ -114,6 +118,19 @@ pub fn reads_large_chunks(message: &ToTree) -> bool {
     )
 }
 
+/// Also gives what each of the message's lookups is charged for the bytes that it may bring into memory.
+fn class_of(message: &ToTree) -> (PrefetchClass, usize) {
+    match message {
+        ToTree::Read(_) | ToTree::Holder { message: ToHolder::FetchChunks(Purpose::Read, _), .. } => {
+            (PrefetchClass::Small, 0)
+        }
+        ToTree::ReadChunk { .. } | ToTree::Holder { message: ToHolder::FetchChunks(..), .. } => {
+            (PrefetchClass::Bulk, BULK_CHUNK_BYTES)
+        }
+        _ => (PrefetchClass::Bulk, 0),
+    }
+}
+
 fn size_of(message: &ToTree) -> usize {
     borsh::object_length(message).unwrap_or(0)
 }
@@ -124,10 +141,12 @@ fn lookups_for(context: &Context, holding: &Holding, message: &ToTree) -> Vec<Lo
     match (message, holding.served()) {
         (ToTree::Read(read), Some(snapshot)) => {
             let (state, range) = (snapshot.state.clone(), snapshot.certificate.head.range.clone());
-            let read = read.clone();
-            vec![Lookup::new(move |disk| _ = answer(disk, &state, &range, &read))]
+            let (read, hot) = (read.clone(), Vec::from_iter(holding.hot_chunks()));
+            vec![Lookup::new(move |disk| _ = answer(disk, &state, &range, &read, &hot))]
         }
-        (ToTree::ReadChunk { pass, chunk, .. }, Some(snapshot)) => {
+        (ToTree::ReadChunk { pass, chunk, .. }, Some(snapshot))
+            if holding.hot_chunks().all(|hot| hot != *chunk) =>
+        {
             let (state, user, chunk) = (snapshot.state.clone(), pass.user, *chunk);
             vec![Lookup::new(move |disk| {
                 if matches!(state.right(chunk.project, &user), Ok(Some(_))) {
@@ -154,7 +173,14 @@ fn lookups_for(context: &Context, holding: &Holding, message: &ToTree) -> Vec<Lo
     }
 }
 
-fn answer(disk: &dyn Disk, state: &State, range: &KeyRange, read: &Read) -> Result<(), MissingNode> {
+/// `hot` are the chunks that need not be read.
+fn answer(
+    disk: &dyn Disk,
+    state: &State,
+    range: &KeyRange,
+    read: &Read,
+    hot: &[ChunkId],
+) -> Result<(), MissingNode> {
     let project = read.query.project();
     if let Some(project) = project
         && state.right(project, &read.pass.user)?.is_none()
@@ -164,9 +190,11 @@ fn answer(disk: &dyn Disk, state: &State, range: &KeyRange, read: &Read) -> Resu
     if read.query.within(range)
         && let (Found::Version(Some(version)), _) = state.prove(range, &read.query)?
         && let (Some(project), Some(content), Some(_)) = (project, version.content, read.span)
+        && let chunk = (ChunkId { project, hash: content.root })
         && content.depth == 0
+        && !hot.contains(&chunk)
     {
-        disk.chunk(&ChunkId { project, hash: content.root });
+        disk.chunk(&chunk);
     }
     Ok(())
 }

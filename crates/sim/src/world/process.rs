@@ -250,7 +250,7 @@ impl Process {
                 Action::Checkpoint(ticket, snapshots) => {
                     self.storage.queue(part, Job::Checkpoint(ticket, snapshots))
                 }
-                Action::Prefetch(ticket, lookups) => {
+                Action::Prefetch(ticket, _, lookups) => {
                     let finish = Task::Storage(Finish::Prefetch(part, ticket, lookups));
                     out.push(Effect::Later(self.dice.up_to(self.prefetch_time), finish));
                 }

@@ -4,7 +4,7 @@ use std::fs::File;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
-use keel_machine::{Lookup, Part, Ticket, Write};
+use keel_machine::{Lookup, Part, PrefetchClass, Ticket, Write};
 use keel_proof::Role;
 use keel_proof::state::State;
 use keel_store::Completion;
@@ -49,7 +49,7 @@ fn a_prefetch_is_reported_after_its_last_lookup() {
     let (running, counter) = (server.start(), Arc::clone(&count));
     let lookup = Lookup::new(move |_| _ = counter.fetch_add(1, Ordering::SeqCst));
     for round in 1..=20 {
-        running.store.prefetch(Part::Tree, Ticket(round), vec![lookup.clone(); 100]);
+        running.store.prefetch(Part::Tree, Ticket(round), PrefetchClass::Small, vec![lookup.clone(); 100]);
         let completion = running.completions.recv().unwrap();
         assert!(matches!(completion, Completion::Prefetched(Part::Tree, ticket) if ticket.0 == round));
         assert_eq!(count.load(Ordering::SeqCst) as u64, 100 * round);

@@ -109,6 +109,10 @@ impl Contents {
         }
     }
 
+    pub fn hot_chunks(&self) -> impl Iterator<Item = ChunkId> + '_ {
+        self.hot.iter().map(|(chunk, _)| *chunk)
+    }
+
     fn keep_hot(&mut self, chunk: ChunkId, slicer: Slicer) {
         if slicer.chunk().len() as u64 > INLINE_BYTES {
             self.hot.truncate(HOT_CHUNKS - 1);
