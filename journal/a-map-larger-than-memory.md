@@ -46,3 +46,36 @@ At 1,000 saves and 2,000 reads a second the ring's thread read nothing, and its 
 - **The collector** made 4,000 to 6,000 single reads a second on the thread that stores checkpoints, and new nodes pile up in memory while a checkpoint waits. It now has its own
   thread, may fall eight checkpoints behind, and reads a segment in stretches of 256 KiB.
 - Files that are read at random now say so to the kernel. This machine's readahead was 8 MiB. We did not measure that change by itself.
+
+**Downloads and copies have threads of their own.** At first they shared the 16. Reading the code showed that a client could then queue 4,096 chunks of 1 MiB ahead
+of every small read, and keep 16 cores busy at no charge to its account. They now have four threads and room for about 250 chunks.
+
+## Measured
+
+Both runs are of `many-files.toml`, preloaded in random order, with four primaries, four secondaries and the load on one machine of 32 cores and one disk.
+By our estimate eight cold servers at the full load need more than the 100,000 reads a second that this disk gives, so the load was a quarter. We did not limit
+memory with a control group. The lab instead dropped each server's files from the page cache every 2 s, which leaves far less than 2 GiB would. Each figure is one run.
+
+| 1,250 updates and 2,500 reads a second, on an idle machine | 100,000 files | 10 million |
+|---|---|---|
+| a primary's map on disk | | 4,513 MiB |
+| the largest primary's memory, preload included; the largest secondary's | 345 MB; 255 MB | 1,507 MiB; 823 MiB |
+| saves: median, p99 | 76, 145 ms | 78 to 80, 169 to 173 ms, in the first 20 s of the warm-up |
+| plain reads: median, p99 | 2.1, 5.5 ms | 4.5 to 5.1, 54 to 95 ms, likewise |
+| voting after a kill | 2.0 s | not reached |
+
+**The large run is incomplete.** Its preload took 842 s, and replaced 20 leaders. Our time limit then ended it 12 s into the measured load, before the kill. Just before that load began,
+saves stalled for up to 1.6 s, and their median stayed at 114 ms afterwards, as under a leader away from home. We suspect the lab's sync of its own history of the preload, on the same disk, and have not checked.
+The servers were started again for the audit, this time with their page cache left alone. It read back all 10,052,751 versions, at up to 78,000 a second, and the checker found every promise kept.
+
+So saves' p99 was 1.2 times the small run's, and **reads miss their bar by far.** Their p99 sat at 94 ms in most spans, which is Boston's round trip to Europe and not the time of a disk. Boston's own p99 was 172 ms.
+We infer that its secondary was passing over its own primary, and we do not know why.
+
+With 600,000 files, a tenth of the caches and a load of a fifth, on a crowded machine, the load was carried, the killed primary voted 2.9 s after its restart, and the audit ended with the page cache still being dropped.
+
+## What still waits for the device
+
+- The depot's census and scrub read on the depot's own thread, which also takes in uploads.
+- A member that copies a state looks for its chunks, and for some of its nodes, on the thread that serves reads.
+- Operations other than those on files and rights, such as a split, are not prefetched.
+- Lookups run in the order of their arrival, and not by account. A flood of cold reads delays others' cold reads by up to 4,096 lookups.

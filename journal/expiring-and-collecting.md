@@ -1,7 +1,7 @@
 # Expiring versions, and getting the space back
 
 **Decided:** versions expire as part of execution, a pin protects the chunks of blocks in flight, and a pack is rewritten once a third of it is waste.
-**Status:** holds. **Code:** `rules/src/retention.rs`, `depot/`, `store/src/chunks/`.
+**Status:** holds, but a member that is copying collects nothing. **Code:** `rules/src/retention.rs`, `depot/`, `store/src/chunks/`.
 
 Until this, every version stayed for ever, and so did every chunk of 64 KiB or less. There were three problems: which
 versions go, which chunks then go, and how a pack file shrinks. The options in the tables were weighed on paper. Only the
@@ -112,6 +112,31 @@ what it copies, so it frees more when it falls behind and finds emptier packs.
 `400000 3 5000 7` wrote 6 GiB over 1,171 MiB of live files. A crowded machine made 3,400 overwrites a second of the 5,000 offered, and none failed.
 From the second minute to the tenth the largest member's packs stayed between 1,691 and 2,178 MiB. With the map, the index and the log, its folder was
 at most 2.5 times the live data, so files this small, replaced this fast, miss the bar of twice.
+
+### At the peak's rate
+
+Under 3,000 overwrites a second the depot took 29% of a primary's CPU, mostly in lookups of the index. A pass began whenever an eighth of the bytes had been
+dropped, and it checked that every version's chunk was there, and then looked up every chunk's lease. Collecting needs neither. Now:
+
+- The passes that dropped versions cause only collect. They mark a file of one chunk as needed without looking it up. The hourly census still checks.
+- One scan finds the leases of a page of chunks.
+- A pass earns 32 steps for each update, and the rewriting of packs pauses for 4 ms in place of 8.
+- A discard or a lease no longer makes a system call of its own. The next sync writes it out.
+
+We did not measure the depot's share again under the same load.
+
+`churn 400000 6 5000 30` then made nine million overwrites of 2,343 MiB of files, with the folders in memory. The machine's load average was between 49 and 1,040, so they
+took 38 minutes, at 3,950 a second. None failed, and every file was read back.
+
+| a member's whole folder, once a minute | MiB | times the latest versions |
+|---|---|---|
+| members that kept up, for the first 31 minutes | 3,614 to 4,794 | 1.5 to 2.05 |
+| the same in the last seven, while the client made up for lost time | 4,676 to 5,660 | up to 2.4, or 1.8 with the 757 MiB of old versions that were kept at the end |
+| the member in Boston, at the end | **28,599** | 12 |
+
+**A member that cannot catch up never collects.** Boston fell behind several times, and for the last 15 minutes did not come back. A copy pins all of a ring's chunks, so its
+disk grew by up to 3.7 GB a minute. Its log from an earlier spell shows one copy after another. By reading the code: its peers keep about 2 s of blocks at this rate, a fetch brings 2 MiB
+in a round trip, which is 22 MB/s from Europe, and the ring wrote 24 to 30 MB/s. So neither a copy nor the fetches after it get near enough. This is not mended.
 
 ## What it does not do
 

@@ -196,6 +196,15 @@ The best rate rose from 991 to 1,537 MB/s, which is 48% of a loopback stream. Th
 at about 2 GB/s, so 60% of loopback needs reads off that thread. Several runs were far slower, at 15 to 18%. Besides the load, we suspect that a
 cache drops writes when its disk is behind, and a "warm" read then goes abroad for them.
 
+### Reads off the tree's thread, and many bytes at once
+
+A chunk over 128 KiB is now read and checked on one of four [prefetching threads](a-map-larger-than-memory.md), so small reads do not wait for it. We expected that to lift the warm read
+too. It ran at 1,141 MB/s on an idle machine, which is 41% of a loopback stream, and we have no run of the older code on that machine. In a profile, the client spent 1.4 s of CPU on a gigabyte. A quarter of that is
+copying, and a sixth is hashing, which it does under the one lock of its core. We changed neither.
+
+A member filled in at most 16 large saves in each tick of 20 ms, which is 800 a second. With the sizes that file servers see, the peak has 700. It now takes on 128, which share the same steps.
+[The benchmarks](../docs/benchmarks.md#many-bytes) have the runs.
+
 ## The rest of the promise, with the real command
 
 One run on a file of 200 MB, with f = 1. `strace` counted the bytes on the client's sockets.
