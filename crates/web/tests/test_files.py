@@ -130,6 +130,8 @@ def test_a_private_project_is_shared_by_key_and_works_as_any_other(cluster, brow
     assert browser.download(browser.find("#download").click).read_text() == content
 
     browser.press("People")
+    browser.shows("has no recovery key")
+    cluster.keel("project", "recovery-key", "trial", tmp_path / "recovery")
     browser.find("#who").send_keys("bo", Keys.ENTER)
     browser.shows("share a private project by the key")
     browser.press("Go back")
@@ -137,5 +139,6 @@ def test_a_private_project_is_shared_by_key_and_works_as_any_other(cluster, brow
     browser.find("#who").clear()
     browser.find("#who").send_keys(key, Keys.ENTER)
     browser.shows(key[:8], "table")
+    browser.shows("Recovery key", "table")
     cluster.keel(*browser.text("#accept").split()[1:], KEEL_HOME=bo)
     assert cluster.keel("cat", "keel://trial/patients.txt", KEEL_HOME=bo) == content.encode()

@@ -1,7 +1,7 @@
 //! A demo cluster in a temporary folder, and the means to break it.
 
 use std::fs;
-use std::io::{BufRead, BufReader};
+use std::io::{self, BufRead, BufReader};
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Output, Stdio};
 use std::time::{Duration, Instant};
@@ -41,7 +41,10 @@ impl Process {
         let mut said = String::new();
         let mut lines = BufReader::new(demo.0.stdout.as_mut().unwrap());
         while !said.contains("Ready.") {
-            assert_ne!(lines.read_line(&mut said).unwrap(), 0, "the demo ended after saying: {said}");
+            if lines.read_line(&mut said).unwrap() == 0 {
+                let complaint = demo.0.stderr.take().map(|stderr| io::read_to_string(stderr).unwrap());
+                panic!("the demo ended after saying: {said}{}", complaint.unwrap_or_default());
+            }
         }
         (demo, said)
     }
@@ -125,7 +128,7 @@ impl Drop for Cluster {
 }
 
 fn resume(folder: &Path) -> Process {
-    Process::demo(keel(&["demo", "--dir"]).arg(folder).stderr(Stdio::null())).0
+    Process::demo(keel(&["demo", "--dir"]).arg(folder).stderr(Stdio::piped())).0
 }
 
 pub fn keel(arguments: &[&str]) -> Command {

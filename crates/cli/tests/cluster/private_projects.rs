@@ -183,6 +183,8 @@ fn sharing_hands_over_the_key_in_every_ring_and_unsharing_changes_it() {
     accept(&colleague, &shared);
     colleague.run("cp z keel://trial/y");
     colleague.fails(&format!("share trial {key} --right owner"), 6, "only an owner");
+    colleague.fails("project recovery-key trial useless", 6, "only an owner");
+    assert!(colleague.read("useless").is_none());
 
     let before = owner.json("stat keel://trial/y", "root");
     assert!(!owner.run(&format!("unshare trial {key}")).contains(&format!("{key}  member")));
@@ -204,7 +206,9 @@ fn a_recovery_key_gets_a_private_project_back_and_the_administrators_cannot() {
     founder.script(GUIDE.split_once("```sh\n").unwrap().1.split_once("```").unwrap().0);
     founder.fails("project recovery-key trial trial.recovery", 2, "exists already");
     founder.run("cp keel://demo/hello.txt keel://trial/");
-    founder.run(&format!("admin set-owner trial {key} --yes"));
+    assert!(founder.run(&format!("admin set-owner trial {key} --yes")).contains("cannot give its key"));
+    let members = founder.run("project members trial");
+    assert!(members.contains("(a recovery key)") && members.contains("(does not hold the key)"), "{members}");
 
     assert!(heir.run("ls keel://trial").contains("hello.txt"));
     for command in ["cat keel://trial/hello.txt", "sync keel://trial/ here", &format!("share trial {key}")] {

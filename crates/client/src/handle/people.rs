@@ -9,7 +9,7 @@ use keel_proof::catalog::{Record, group_key, user_key};
 use keel_proof::{Invalid, ProjectId, PublicKey, Right};
 
 use super::User;
-use crate::{Error, Recency, printable};
+use crate::{Error, Recency, Role, printable};
 
 /// Projects work while the catalog is out of reach, so a caller waits no longer than this for a name.
 const NAME_PATIENCE: Duration = Duration::from_secs(2);
@@ -44,8 +44,10 @@ pub enum IdentityKind {
 #[derive(Clone, Debug)]
 pub struct Access {
     pub who: Identity,
-    /// The highest in any of the project's rings.
-    pub right: Right,
+    /// The highest in any of the project's rings. `None` for someone who only holds a private project's key.
+    pub right: Option<Right>,
+    /// In a private project's keyring. `None` for someone who does not hold such a key.
+    pub role: Option<Role>,
     /// False while a change has reached only some of the project's rings.
     pub in_step: bool,
 }
@@ -135,16 +137,19 @@ impl User {
         }
     }
 
-    /// Everyone who has a right in the project: owners first, and then by name.
+    /// Everyone who has a right in the project, or holds its key: owners first, and then by name.
     pub async fn access(&self, project: ProjectId, recency: Recency) -> Result<Vec<Access>, Error> {
         let rings = self.members(project, recency).await?;
-        let identities =
-            self.identities(rings.iter().flat_map(BTreeMap::keys).copied().collect::<Vec<_>>()).await;
+        let holders =
+            if project.is_private() { self.key_holders(project).await?.holders } else { BTreeMap::new() };
+        let keys = Vec::from_iter(rings.iter().flat_map(BTreeMap::keys).chain(holders.keys()).copied());
+        let identities = self.identities(keys).await;
         let access = |who: Identity| {
             let rights = BTreeSet::from_iter(rings.iter().map(|ring| ring.get(&who.key).copied()));
-            Some(Access { who, right: (*rights.last()?)?, in_step: rights.len() == 1 })
+            let role = holders.get(&who.key).map(|holder| holder.role);
+            Access { who, right: rights.last().copied().flatten(), role, in_step: rights.len() == 1 }
         };
-        let mut all = Vec::from_iter(identities.into_values().filter_map(access));
+        let mut all = Vec::from_iter(identities.into_values().map(access));
         all.sort_by_cached_key(|access| (std::cmp::Reverse(access.right), access.who.name()));
         Ok(all)
     }

@@ -27,9 +27,20 @@ pub enum PrivacyError {
     NotAccepted,
     #[error(
         "the servers do not show this private project's keys as you saw them before, or as the fingerprint has them; \
-         tell its owners and the administrators"
+         if the administrators have recovered its ring, an owner must repeat the last `keel share` or `keel unshare`; \
+         if not, tell them"
     )]
     KeyringRolledBack,
+    #[error(
+        "the servers show the private project that you had forgotten; if it was removed, tell the administrators, \
+         and if not, run `keel project accept` again"
+    )]
+    Forgotten,
+    #[error(
+        "the servers show no project {0:?} with that fingerprint; check both, and until you succeed or run \
+         `keel project forget {0}`, your profile refuses that name"
+    )]
+    NoSuchFingerprint(String),
     #[error(
         "you know {0:?} as a private project, and this would make the name mean another; \
          if you are sure that the private one was removed, run `keel project forget {0}`"
@@ -55,7 +66,11 @@ impl PrivacyError {
             Self::NoKey | Self::WrongKey | Self::NoKeyring | Self::NotAccepted | Self::NotOwner => {
                 Class::Denied
             }
-            Self::Undecryptable | Self::KeyringRolledBack | Self::NameChanged(_) => Class::Unverified,
+            Self::Undecryptable
+            | Self::KeyringRolledBack
+            | Self::Forgotten
+            | Self::NoSuchFingerprint(_)
+            | Self::NameChanged(_) => Class::Unverified,
             Self::SelfRemoval | Self::InvalidHolders | Self::Bypassed => Class::Usage,
         }
     }

@@ -3,7 +3,7 @@
 //! The first entry is signed by the founder, whom the project's id names. So the log proves itself, and no
 //! certificate is trusted. The ring lets anyone with an owner's right append, so an invalid entry is skipped.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::fmt;
 use std::str::FromStr;
 use std::sync::Arc;
@@ -18,6 +18,9 @@ use super::wrap::WrappedKey;
 
 /// A new key for this many fits in one entry.
 pub(super) const MOST_HOLDERS: usize = 400;
+
+/// A recovery of a ring may lose its last updates, so this many entries are kept whole, to be appended again.
+const RECENT_ENTRIES: usize = 8;
 
 /// What a holder of the key may do to the keyring. Whether a member may write is for the ring to say.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -50,8 +53,8 @@ pub(crate) struct Keyring {
     project: ProjectId,
     /// The hash of each valid entry.
     entries: Vec<Hash>,
-    /// Where the last of them is in the log.
-    position: u64,
+    /// The last few valid entries, each with its position in the log.
+    recent: VecDeque<(u64, Blob)>,
     founder: Option<PublicKey>,
     holders: BTreeMap<PublicKey, Holder>,
     generations: Vec<Generation>,
@@ -85,8 +88,8 @@ enum Parent {
 
 impl Keyring {
     pub fn empty(cluster: ClusterId, project: ProjectId) -> Self {
-        let (entries, holders, generations) = Default::default();
-        Self { cluster, project, entries, position: 0, founder: None, holders, generations }
+        let (entries, recent, holders, generations) = Default::default();
+        Self { cluster, project, entries, recent, founder: None, holders, generations }
     }
 
     pub fn project(&self) -> ProjectId {
@@ -115,17 +118,26 @@ impl Keyring {
         self.entries.starts_with(&other.entries)
     }
 
+    /// Whether this keyring has replaced the key that is `other`'s current key.
+    pub fn has_newer_key_than(&self, other: &Self) -> bool {
+        self.generations.len() > other.generations.len() && self.generations.starts_with(&other.generations)
+    }
+
+    /// The entries that would make `shorter` this keyring, with their positions. `None` if the two have forked, or if
+    /// too many entries are missing.
+    pub fn entries_missing_from(&self, shorter: &Self) -> Option<impl Iterator<Item = &(u64, Blob)>> {
+        let missing = self.extends(shorter).then(|| self.entries.len() - shorter.entries.len())?;
+        Some(self.recent.iter().skip(self.recent.len().checked_sub(missing)?))
+    }
+
     /// Where to read the log from: at the last valid entry, which must still be there.
     pub fn position(&self) -> u64 {
-        self.position
+        self.recent.back().map_or(0, |(position, _)| *position)
     }
 
     /// Whether this, found at [`Self::position`], is what was there before.
     pub fn ends_with(&self, found: Option<&Blob>) -> bool {
-        let found = found.and_then(|bytes| borsh::from_slice::<(Entry, Signature)>(bytes).ok());
-        self.entries
-            .last()
-            .is_none_or(|last| found.is_some_and(|(entry, _)| self.hash(self.position, &entry) == *last))
+        self.recent.back().is_none_or(|(_, last)| found == Some(last))
     }
 
     /// Takes in the log's entry at this position, and says whether it is valid. If not, nothing changes.
@@ -143,7 +155,11 @@ impl Keyring {
         if !are_valid(holders.values().map(|holder| holder.role)) {
             return false;
         }
-        (self.position, self.holders) = (position, holders);
+        if self.recent.len() == RECENT_ENTRIES {
+            self.recent.pop_front();
+        }
+        self.recent.push_back((position, bytes.to_vec().into()));
+        self.holders = holders;
         self.founder.get_or_insert(entry.author);
         self.entries.push(hash);
         self.generations.extend(entry.new_key);

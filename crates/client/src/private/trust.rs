@@ -15,6 +15,8 @@ use super::keyring::Keyring;
 pub(crate) struct Trust {
     names: BTreeMap<String, Pin>,
     keyrings: BTreeMap<ProjectId, Known>,
+    /// When the user last said that each of these projects was removed.
+    forgotten: BTreeMap<ProjectId, Time>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -34,7 +36,7 @@ pub(crate) struct Known {
 
 impl Document for Trust {
     const KIND: &'static str = "trust";
-    const FORMAT: u32 = 1;
+    const FORMAT: u32 = 2;
 }
 
 impl Trust {
@@ -57,6 +59,20 @@ impl Trust {
     pub fn pin(&mut self, name: &str, project: Option<ProjectId>) {
         let revision = self.names.get(name).map_or(0, |pin| pin.revision + 1);
         self.names.insert(name.into(), Pin { project, revision });
+    }
+
+    /// Frees the name, and takes the project that it meant to be removed.
+    pub fn forget(&mut self, name: &str, now: Time) {
+        let project = self.pinned(name);
+        self.pin(name, None);
+        // A mistyped name may have been pinned to a project that is in use under its own name.
+        let is_in_use = self.names.values().any(|pin| pin.project == project);
+        self.forgotten.extend(project.filter(|_| !is_in_use).map(|project| (project, now)));
+    }
+
+    /// Whether the user has had this project forgotten, and has not accepted it since.
+    pub fn is_forgotten(&self, project: ProjectId) -> bool {
+        self.forgotten.get(&project).copied() > self.keyring(project).and_then(|known| known.accepted)
     }
 
     pub fn keyring(&self, project: ProjectId) -> Option<&Known> {
@@ -82,6 +98,10 @@ impl Trust {
         }
         for (project, known) in &other.keyrings {
             self.learn(*project, known.clone());
+        }
+        for (project, time) in &other.forgotten {
+            let ours = self.forgotten.entry(*project).or_default();
+            *ours = (*ours).max(*time);
         }
     }
 }

@@ -2,7 +2,9 @@
 
 use std::fmt::Debug;
 
-use keel_client::{Error, Fingerprint, Keeper, Paging, Pick, PrivacyError, Profile, Recency, User, WHOLE};
+use keel_client::{
+    Error, Fingerprint, Keeper, Paging, Pick, PrivacyError, Profile, Recency, Role, User, WHOLE,
+};
 use keel_proof::call::{Action, Call};
 use keel_proof::catalog::{Project, Record, project_key};
 use keel_proof::state::Note;
@@ -95,6 +97,10 @@ fn name_changed() -> PrivacyError {
     PrivacyError::NameChanged("trial".into())
 }
 
+fn no_such_fingerprint() -> PrivacyError {
+    PrivacyError::NoSuchFingerprint("trial".into())
+}
+
 #[tokio::test]
 async fn servers_cannot_hide_that_a_project_is_private() {
     let scene @ Scene { servers, founder, .. } = &Scene::new().await;
@@ -111,7 +117,7 @@ async fn servers_cannot_hide_that_a_project_is_private() {
 
     servers.publish(&Record::Project(twin.clone()));
     assert_fails(save_by_name(&scene.founder_later()).await, name_changed());
-    assert_fails(colleague.accept_project("trial", &fingerprint).await, name_changed());
+    assert_fails(colleague.accept_project("trial", &fingerprint).await, no_such_fingerprint());
     assert_fails(save_by_name(&colleague).await, name_changed());
 
     // Nor by filing a project of another name under this one.
@@ -140,6 +146,24 @@ async fn a_project_that_seems_to_be_gone_is_not_created_again_in_the_clear() {
     assert!(founder.client().look_up_project("trial", Recency::Fresh).await.unwrap().is_none());
 }
 
+/// The old project's members would read what was meant for the new one.
+#[tokio::test]
+async fn servers_cannot_pass_a_forgotten_project_off_as_the_new_one_of_its_name() {
+    let scene @ Scene { founder, project, .. } = &Scene::new().await;
+    let fingerprint = share(founder, *project, &scene.newcomer(ATTACKER), Some(Right::Read)).await;
+    founder.forget_project("trial");
+
+    let founder = scene.founder_later();
+    assert_fails(founder.create_private_project("trial", HOME, 1).await, PrivacyError::Forgotten);
+    assert_fails(save_by_name(&founder).await, PrivacyError::Forgotten);
+    assert_eq!(founder.pinned_project("trial"), None);
+
+    founder.accept_project("trial", &fingerprint).await.unwrap();
+    assert!(founder.accept_project("mistyped", &fingerprint).await.is_err());
+    founder.forget_project("mistyped");
+    save_by_name(&founder).await.unwrap();
+}
+
 #[tokio::test]
 async fn nobody_saves_in_an_impostors_private_project() {
     let scene = Scene::new().await;
@@ -154,7 +178,7 @@ async fn nobody_saves_in_an_impostors_private_project() {
         PrivacyError::NotAccepted,
     );
     assert_eq!(colleague.key_holders(project).await.unwrap().fingerprint, None);
-    assert_fails(colleague.accept_project("trial", &genuine).await, name_changed());
+    assert_fails(colleague.accept_project("trial", &genuine).await, no_such_fingerprint());
     assert_fails(save_by_name(&scene.founder_later()).await, name_changed());
 }
 
@@ -219,6 +243,51 @@ async fn a_former_owner_and_the_servers_cannot_bring_back_an_old_key() {
     servers.save(file, later.content, later.metadata);
     assert_fails(read(&attacker, file).await, PrivacyError::Undecryptable);
     assert_eq!(read(&scene.founder_later(), file).await.unwrap(), SECRET);
+}
+
+/// `keel project recover` accepts such a fingerprint, from a recovery key that remembers nothing.
+#[tokio::test]
+async fn the_fingerprint_of_a_deceived_owner_cannot_bring_back_an_old_key() {
+    let scene @ Scene { servers, founder, project, file, .. } = &Scene::new().await;
+    let (attacker, colleague) = (scene.newcomer(ATTACKER), scene.newcomer(COLLEAGUE));
+    scene.invite(&attacker, Right::Read).await;
+    scene.invite(&colleague, Right::Write).await;
+    let before = servers.snapshot();
+    share(founder, *project, &attacker, None).await;
+    save(&colleague, file).await.unwrap();
+
+    servers.roll_back(&before);
+    let forked = share(&scene.newcomer(FOUNDER), *project, &colleague, Some(Right::Own)).await;
+    assert_fails(colleague.accept_project("trial", &forked).await, PrivacyError::KeyringRolledBack);
+    // The founder's own profile does not add its entries to that fork either.
+    let length = servers.keyring(*project).len();
+    let grants = vec![(colleague.key(), Some(Right::Read))];
+    assert_fails(founder.share(*project, grants).await, PrivacyError::KeyringRolledBack);
+    assert_eq!(servers.keyring(*project).len(), length);
+}
+
+/// As after `keel admin recover`. Another ring of the project may hold versions that need the lost key.
+#[tokio::test]
+async fn an_owners_next_change_puts_back_the_entries_that_the_ring_has_lost() {
+    let scene @ Scene { servers, founder, project, file, .. } = &Scene::new().await;
+    let (before, colleague) = (servers.snapshot(), scene.newcomer(COLLEAGUE));
+    scene.invite(&colleague, Right::Write).await;
+    share(founder, *project, &scene.newcomer(ATTACKER), None).await;
+    save(&colleague, file).await.unwrap();
+    let later = servers.latest(file).unwrap();
+    servers.roll_back(&before);
+    servers.save(file, later.content, later.metadata);
+
+    let (founder, reader) = (scene.founder_later(), scene.newcomer(3));
+    assert_fails(save(&founder, file).await, PrivacyError::KeyringRolledBack);
+    share(&founder, *project, &reader, Some(Right::Read)).await;
+    assert_eq!(read(&reader, file).await.unwrap(), SECRET);
+    save(&founder, file).await.unwrap();
+    assert_eq!(scene.generation(), 1);
+
+    let access = founder.access(*project, Recency::Fresh).await.unwrap();
+    let lost = access.iter().find(|access| access.who.key == colleague.key()).unwrap();
+    assert_eq!((lost.right, lost.role), (None, Some(Role::Member)));
 }
 
 #[tokio::test]

@@ -1,5 +1,6 @@
 //! Who has access to a project, and the forms with which an owner changes that.
 
+use keel_client::{Access, Role};
 use keel_proof::Right;
 use maud::{Markup, html};
 
@@ -12,8 +13,9 @@ pub async fn people(target: Target) -> Result<Markup> {
     let (user, action) = (target.user(), target.links().people());
     let (members, right) =
         tokio::try_join!(user.access(target.project.id, target.account.recency), target.right())?;
-    let is_owner = right == Some(Right::Own);
-    let fingerprint = match is_owner && target.project.id.is_private() {
+    let (is_owner, is_private) = (right == Some(Right::Own), target.project.id.is_private());
+    let has_recovery_key = members.iter().any(|member| member.role == Some(Role::Recovery));
+    let fingerprint = match is_owner && is_private {
         true => user.key_holders(target.project.id).await?.fingerprint,
         false => None,
     };
@@ -24,6 +26,12 @@ pub async fn people(target: Target) -> Result<Markup> {
             p.notice {
                 "This project is private. Send each new member this command, by some way other than Keel: "
                 code #accept { "keel project accept " (target.project.name) " " (fingerprint) }
+            }
+        }
+        @if is_owner && is_private && !has_recovery_key {
+            p.notice.warn {
+                "This project has no recovery key. If its members lose their keys, its files are lost for good. To make one: "
+                code { "keel project recovery-key " (target.project.name) " FILE" }
             }
         }
         table.card.list {
@@ -39,7 +47,12 @@ pub async fn people(target: Target) -> Result<Markup> {
                     tr {
                         td { (person(&member.who, user.key())) }
                         td {
-                            span.tag { (parts::right(member.right)) }
+                            span.tag { (label(member)) }
+                            @if member.right.is_none() {
+                                div.warn { "Holds the key until an owner removes them." }
+                            } @else if is_private && member.role.is_none() {
+                                div.warn { "Does not hold the key." }
+                            }
                             @if !member.in_step {
                                 div.warn { "A change was cut short. Make it again." }
                             }
@@ -65,6 +78,13 @@ pub async fn people(target: Target) -> Result<Markup> {
         }
     };
     Ok(project_page(&target, Tab::People, main))
+}
+
+fn label(member: &Access) -> &'static str {
+    match member.role {
+        Some(Role::Recovery) => "Recovery key",
+        _ => member.right.map_or("None", parts::right),
+    }
 }
 
 fn share_form(target: &Target) -> Markup {

@@ -99,7 +99,9 @@ pub async fn revoke(console: &Console, args: &Revoke) -> Result<()> {
         console.operator.publish(&console.keyring, records).await?;
     }
     spread(console, &users).await?;
-    say!("Every ring has certified the revocation.");
+    say!(
+        "Every ring has certified the revocation. A private project keeps its key until an owner runs `keel unshare`."
+    );
     Ok(())
 }
 
@@ -111,7 +113,14 @@ pub async fn set_owner(console: &Console, args: &SetOwner) -> Result<()> {
         return usage(format!("the key {owner} is revoked; invite its user again, and name the new key"));
     }
     let (name, user) = (&args.project, printable(&args.user));
-    say!("{user}, with key {owner}, will be able to read, change, share and remove keel://{name}.");
+    if project.id.is_private() {
+        say!(
+            "{user}, with key {owner}, will be able to delete the files of keel://{name}, and to remove it. It is private, \
+             and this cannot give its key. That takes an owner's `keel share`, or `keel project recover`."
+        );
+    } else {
+        say!("{user}, with key {owner}, will be able to read, change, share and remove keel://{name}.");
+    }
     console.confirm("Its members will see that the administrators ordered this. Go ahead?")?;
     let ordered = console.operator.set_owner(&console.keyring, project, owner).await;
     ordered.context("some of the project's rings may not have the new owner; run this command again")?;

@@ -2,6 +2,7 @@
 //! in `create`, `show`, `share` and `unshare`.
 
 use std::collections::BTreeSet;
+use std::fs;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
@@ -166,22 +167,15 @@ pub async fn after_grant(
     Ok(())
 }
 
-/// For `keel project members`. With a dishonest server's help, such a user can still read everything.
-pub async fn holders_without_a_right(
-    desk: &Desk,
-    project: ProjectId,
-    access: &[Access],
-) -> Result<Vec<Line>> {
-    if !project.is_private() {
-        return Ok(Vec::new());
+/// What `keel project members` says of a private project's member, beside their right.
+pub fn remark(Access { right, role, .. }: &Access) -> &'static str {
+    match (right, role) {
+        // With a dishonest server's help, such a user can still read everything.
+        (None, _) => "  (holds the key until `keel unshare` changes it)",
+        (_, None) => "  (does not hold the key)",
+        (_, Some(Role::Recovery)) => "  (a recovery key)",
+        _ => "",
     }
-    let mut holders = desk.user.key_holders(project).await?.holders;
-    holders.retain(|user, _| access.iter().all(|access| access.who.key != *user));
-    let line = |user: PublicKey| Line {
-        text: format!("{user}  none   (holds the key until `keel unshare` changes it)"),
-        json: json!({ "user": user.to_string(), "right": null }),
-    };
-    Ok(holders.into_keys().map(line).collect())
 }
 
 /// Adds the keyring to `keel project show`.
@@ -220,17 +214,19 @@ pub async fn describe(desk: &Desk, name: &str, project: ProjectId, line: &mut Li
     Ok(())
 }
 
-/// The file is on the disk before the key counts for anything, so a crash leaves no recovery key that nobody has.
+/// The key is on the disk before it counts, and has the name `file` only afterwards. So a crash leaves no recovery key
+/// that nobody has, and no `file` that recovers nothing.
 async fn write_recovery_key(desk: &Desk, name: &str, project: ProjectId, file: &Path) -> Result<String> {
     let (secret, cluster) = (keel_net::random_key(), desk.user.client().directory().cluster);
     let fingerprint = fingerprint_in(&desk.user.key_holders(project).await?)?;
-    files::write(
-        file,
-        &RecoveryKey { cluster, name: name.into(), fingerprint, seed: secret.seed() }.to_text(),
-    )?;
-    let file = file.display();
+    let text = RecoveryKey { cluster, name: name.into(), fingerprint, seed: secret.seed() }.to_text();
+    let draft = file.with_added_extension(format!("{:.8}.unfinished", secret.public()));
+    files::write(&draft, &text)?;
     let added = desk.user.add_recovery_key(project, secret.public()).await;
-    added.with_context(|| format!("do not rely on {file}; make another with `keel project recovery-key`"))?;
+    added.with_context(|| format!("do not rely on {}; run this command again", draft.display()))?;
+    files::write(file, &text)?;
+    fs::remove_file(&draft).with_context(|| format!("cannot remove {}", draft.display()))?;
+    let file = file.display();
     Ok(format!(
         "Wrote a recovery key to {file}. Keep it secret, and off this machine. `keel project recover {file}` takes it."
     ))

@@ -112,19 +112,20 @@ fn explain(error: Error, carried_the_key: bool) -> anyhow::Error {
 
 pub async fn members(desk: &Desk, name: &str) -> Result<()> {
     let project = desk.user.client().project(name).await?.id;
-    let line = |Access { who, right, in_step }| {
-        let (key, right) = (who.key.to_string(), format!("{right:?}").to_lowercase());
-        let remark = if in_step {
-            ""
-        } else {
+    let line = |access: &Access| {
+        let Access { who, right, in_step, .. } = access;
+        let (key, right) = (who.key.to_string(), right.map(|right| format!("{right:?}").to_lowercase()));
+        let remark = if !in_step {
             "  (in some rings only; run `keel share` or `keel unshare` for this user again)"
+        } else if project.is_private() {
+            private::remark(access)
+        } else {
+            ""
         };
         Line {
-            text: format!("{key}  {right:<5}  {who}{remark}"),
+            text: format!("{key}  {:<5}  {who}{remark}", right.as_deref().unwrap_or("none")),
             json: json!({ "user": key, "name": who.name(), "right": right, "revoked": who.is_revoked(), "in_step": in_step }),
         }
     };
-    let access = desk.user.access(project, desk.recency).await?;
-    let others = private::holders_without_a_right(desk, project, &access).await?;
-    desk.show(access.into_iter().map(line).chain(others))
+    desk.show(desk.user.access(project, desk.recency).await?.iter().map(line))
 }

@@ -115,6 +115,10 @@ impl User {
     /// else does, until the user has checked the keyring against a fingerprint.
     pub(super) fn require_accepted(&self, project: ProjectId) -> Result<(), PrivacyError> {
         let trust = self.private.trust.lock();
+        // Servers could bring a removed project back, with its members, when its name is used again.
+        if trust.is_forgotten(project) {
+            return Err(PrivacyError::Forgotten);
+        }
         let is_accepted =
             |known: &Known| known.accepted.is_some() || known.keyring.founder() == Some(self.key());
         if trust.keyring(project).is_some_and(is_accepted) { Ok(()) } else { Err(PrivacyError::NotAccepted) }
@@ -173,7 +177,9 @@ impl User {
         let (project, name) = (keyring.project(), self.client.name_of(keyring.project()));
         self.change_trust(|trust| {
             trust.learn(project, Known { keyring: Arc::clone(keyring), accepted });
-            if let Some(name) = name.filter(|name| trust.pinned(name).is_none()) {
+            if let Some(name) =
+                name.filter(|name| trust.pinned(name).is_none() && !trust.is_forgotten(project))
+            {
                 trust.pin(&name, Some(project));
             }
         });

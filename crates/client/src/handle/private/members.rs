@@ -39,13 +39,13 @@ impl User {
         let project = fingerprint.project;
         self.change_trust(|trust| trust.pin(name, Some(project)));
         if self.client.look_up_project(name, Recency::Fresh).await?.is_none_or(|found| found.id != project) {
-            return Err(PrivacyError::NameChanged(name.into()).into());
+            return Err(PrivacyError::NoSuchFingerprint(name.into()).into());
         }
-        // From the start, since what this user was shown before may be a fork.
-        let empty = Keyring::empty(self.client.directory().cluster, project);
-        let keyring = self.read_keyring_from(empty, Recency::Fresh).await?.keyring;
-        let known = self.known_keyring(project);
-        if !keyring.includes(fingerprint) || (known.includes(fingerprint) && !keyring.extends(&known)) {
+        let (keyring, known) = (self.read_whole_keyring(project).await?, self.known_keyring(project));
+        // An honest owner signs a fork too, if servers hide the last entries from her. So does a recovery key.
+        let goes_back =
+            known.has_newer_key_than(&keyring) || (known.includes(fingerprint) && !keyring.extends(&known));
+        if !keyring.includes(fingerprint) || goes_back {
             return Err(PrivacyError::KeyringRolledBack.into());
         }
         self.learn_keyring(&keyring, Some(keel_net::now()));
@@ -70,7 +70,7 @@ impl User {
         for _ in 0..ATTEMPTS {
             let log = self.read_keyring(project.id, Recency::Fresh).await?;
             if log.keyring.founder().is_some() {
-                return Ok(());
+                return Ok(self.require_accepted(project.id)?);
             }
             let entry = log.keyring.found(project, self.session.secret(), log.length, keel_net::entropy())?;
             let outcome = self.append(log, entry, Vec::new()).await?;
@@ -91,7 +91,10 @@ impl User {
     ) -> Result<Certified<Outcome>, Error> {
         let asked = BTreeMap::from_iter(grants.iter().copied());
         for _ in 0..ATTEMPTS {
-            let log = self.read_keyring(project, Recency::Fresh).await?;
+            let log = match self.read_keyring(project, Recency::Fresh).await {
+                Err(Error::Privacy(PrivacyError::KeyringRolledBack)) => self.restore_keyring(project).await?,
+                log => log?,
+            };
             let role = |user, right| match (right, log.keyring.holders().get(user)) {
                 (Right::Own, Some(Holder { role: Role::Recovery, .. })) => Role::Recovery,
                 (Right::Own, _) => owners_role,
@@ -116,6 +119,28 @@ impl User {
             return Ok(decided);
         }
         Err(Error::Refused(Refusal::Outdated))
+    }
+
+    /// Appends again the entries that this user has seen and the ring has lost. Their changes of rights stay lost.
+    async fn restore_keyring(&self, project: ProjectId) -> Result<Log, Error> {
+        self.require_accepted(project)?;
+        let (known, shown) = (self.known_keyring(project), self.read_whole_keyring(project).await?);
+        for (position, entry) in known.entries_missing_from(&shown).into_iter().flatten() {
+            let op = Op::AppendToKeyring { position: *position, entry: entry.clone(), grants: Vec::new() };
+            let outcome = self.decide(project, op).await?;
+            // Another owner has appended, and ours must not follow an entry of hers that may be a fork.
+            if outcome.value == OVERTAKEN {
+                break;
+            }
+            outcome.saved()?;
+        }
+        self.read_keyring(project, Recency::Fresh).await
+    }
+
+    /// The keyring that the ring has, whatever this user was shown before. Nothing is remembered.
+    async fn read_whole_keyring(&self, project: ProjectId) -> Result<Arc<Keyring>, Error> {
+        let empty = Keyring::empty(self.client.directory().cluster, project);
+        Ok(self.read_keyring_from(empty, Recency::Fresh).await?.keyring)
     }
 
     /// An entry that is saved is remembered at once, so that servers cannot hide it from its own author.

@@ -68,7 +68,8 @@ impl User {
     }
 
     /// Lets the name of a private project mean another project from now on, even one that is not private.
+    /// This user saves nothing more in the forgotten project, unless they accept it again.
     pub fn forget_project(&self, name: &str) {
-        self.change_trust(|trust| trust.pin(name, None));
+        self.change_trust(|trust| trust.forget(name, keel_net::now()));
     }
 }
