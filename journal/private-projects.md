@@ -59,7 +59,24 @@ Someone who had not written the design attacked it before it was built, and foun
 | A leader may stamp heads 3 s ahead, so a wait of 5 s is too short. A laptop's monotonic clock stops while it sleeps. | The wait runs from the stamp of the change. Leases use the wall clock, and are checked when the plain text is in hand. |
 | Trust on first use is silent, and anyone can wrap a key for anyone. | A client saves only in a project that its user founded or accepted. |
 | Small files show when they are equal, and their exact length. | They are padded to 64 bytes. **Equality stays visible:** with a random salt, `sync` and `certificate check` could not compare a local file without fetching the version, which may have expired. |
-| A recovery of the ring can cut off the keyring's last entry. | **In part.** The profile keeps the keyring apart from the memory that users are then told to remove, so those who saw the key can still read, and copy the files out. They cannot save there again, since nothing appends the entry anew. |
+| A recovery of the ring can cut off the keyring's last entry. | The profile keeps the keyring apart from the memory that users are then told to remove, so those who saw the key can still read. It keeps the last eight entries whole, and an owner's next `share` or `unshare` appends those that are missing. |
+
+## The attack on the code
+
+A second person read the finished code against the promises, and used it from the documents alone.
+
+| finding | answer |
+|---|---|
+| `accept` took any branch of the log that had its fingerprint. Servers that hide a change of key from an owner's new machine, or from a recovery key, get an honest fingerprint for a branch with the old key. `recover` accepts such a fingerprint by itself. | `accept` refuses a keyring whose current key the profile knows to have been replaced. |
+| After `project rm` and `forget`, `create --private` is repeatable, so servers could answer it with the removed project. Its old members would read the new files. | The profile remembers which project it forgot, and saves there only after a new `accept`. |
+| A recovery key's file was written before the key was added. A failure or a kill in between left a file that recovers nothing. | The file gets its name only afterwards. |
+| The site and `project members` showed a recovery key as an unknown owner, whom a careful owner would remove. The site did not warn when none was left. | The library's list of members has each one's role in the keyring, and both show it. |
+| `admin set-owner` said that the new owner would be able to read. | It says what it cannot give. |
+
+For lost entries we also considered letting a profile drop its keyring and accept an older one. That is less code, but another ring of a split project may hold versions under the lost key, which would then be gone for good.
+
+One run of 100 s put it under faults, on a split project. Three writers saved, two owners shared and unshared, and a third client created projects, while clients and up to two servers at a time were killed or paused.
+All 351 confirmed saves read back right for two owners and through the recovery key. Each of 11 creations that were killed was finished by running it again.
 
 ## What it costs
 
