@@ -25,5 +25,6 @@ mod site_by_site;
 mod splits;
 mod sync;
 mod sync_model;
+mod upgrades;
 mod web;
 mod writers;
