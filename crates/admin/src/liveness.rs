@@ -15,6 +15,7 @@ use crate::{Line, Operator, RingSurvey, Survey};
 /// An idle ring certifies a head every second, and replacing a leader takes a few seconds more.
 pub const STOPPED_AFTER: Duration = Duration::from_secs(10);
 
+/// The least pause between two surveys. The pause grows with the wait, since a ring that is this late has most likely stopped.
 const POLL: Duration = Duration::from_millis(250);
 
 /// What came of watching some rings.
@@ -70,8 +71,8 @@ impl<L: Line> Operator<L> {
     }
 
     async fn await_new_heads(&self, first: &Survey, rings: &[RingId]) -> Watched {
-        let (mut stopped, until) =
-            (BTreeSet::from_iter(rings.iter().copied()), self.line.now() + STOPPED_AFTER);
+        let (mut stopped, began) = (BTreeSet::from_iter(rings.iter().copied()), self.line.now());
+        let until = began + STOPPED_AFTER;
         loop {
             let (asked, survey) = (self.line.now(), self.survey().await);
             stopped.retain(|id| {
@@ -82,7 +83,8 @@ impl<L: Line> Operator<L> {
                 let stopped = stopped.into_iter().map(|ring| (ring, Stoppage::NoNewHead)).collect();
                 return Watched { survey, asked, stopped };
             }
-            self.line.pause(POLL).await;
+            let now = self.line.now();
+            self.line.pause((now.since(began) / 2).min(until.since(now)).max(POLL)).await;
         }
     }
 }

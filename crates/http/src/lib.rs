@@ -4,4 +4,4 @@ mod listener;
 mod secret;
 
 pub use listener::{Listener, Tls};
-pub use secret::secret;
+pub use secret::{new_secret, secret};

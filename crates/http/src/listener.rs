@@ -13,6 +13,7 @@ use hyper_util::rt::{TokioIo, TokioTimer};
 use keel_client::Error;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use socket2::{SockRef, TcpKeepalive};
 use tokio::net::TcpListener;
 use tokio::sync::Semaphore;
 use tokio_rustls::TlsAcceptor;
@@ -73,6 +74,8 @@ impl Listener {
                 continue;
             };
             _ = stream.set_nodelay(true);
+            // A laptop that vanishes in the middle of an upload would otherwise keep its place for ever.
+            _ = SockRef::from(&stream).set_tcp_keepalive(&TcpKeepalive::new().with_time(IDLE));
             let (tls, http, service) = (self.tls.clone(), http.clone(), service.clone());
             tokio::spawn(async move {
                 let _place = place;

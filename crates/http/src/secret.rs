@@ -1,4 +1,4 @@
-//! A random secret that is kept in a user's profile.
+//! Random secrets, and keeping one in a user's profile.
 
 use std::fs;
 use std::io::{self, ErrorKind, Write};
@@ -8,6 +8,10 @@ use keel_client::{Error, Profile};
 
 /// In hex digits.
 const LENGTH: usize = 40;
+
+pub fn new_secret() -> String {
+    hex::encode(&keel_net::entropy().0[..LENGTH / 2])
+}
 
 /// The secret in the profile's file of this name. If there is no such file, it is made now.
 pub fn secret(profile: &Profile, file_name: &str) -> Result<String, Error> {
@@ -19,7 +23,7 @@ pub fn secret(profile: &Profile, file_name: &str) -> Result<String, Error> {
 fn read_or_make(folder: &Path, path: &Path) -> io::Result<String> {
     if !path.exists() {
         let mut draft = tempfile::NamedTempFile::new_in(folder)?;
-        writeln!(draft, "{}", hex::encode(&keel_net::entropy().0[..LENGTH / 2]))?;
+        writeln!(draft, "{}", new_secret())?;
         draft.as_file().sync_data()?;
         match draft.persist_noclobber(path) {
             Err(failed) if failed.error.kind() != ErrorKind::AlreadyExists => return Err(failed.error),

@@ -67,7 +67,7 @@ class Uploads {
   // Each entry is a file, and its path below the folder that is shown.
   add(entries) {
     // The user is asked about existing files once for each batch.
-    const batch = { replaces: undefined };
+    const batch = { replaces: undefined, listed: Number(document.getElementById("listed").value) };
     for (const { file, path } of entries) {
       const row = document.getElementById("upload-row").content.firstElementChild.cloneNode(true);
       const cancel = new AbortController();
@@ -102,8 +102,11 @@ class Uploads {
     const name = encodeURIComponent(upload.path);
     const response = await fetch(this.#panel.dataset.latest + name, { signal: upload.signal });
     if (!response.ok) throw new Error(failureIn(await response.text()));
-    const { latest, live } = await response.json();
+    const { latest, live, time } = await response.json();
     if (live) {
+      if (time > upload.batch.listed) {
+        throw new Error("Skipped, since it was saved after this page was shown. Look at it, and upload it again.");
+      }
       const question = `${upload.path} exists. Save over it, and over any others that exist, as new versions?`;
       upload.batch.replaces ??= confirm(question);
       if (!upload.batch.replaces) throw new Error("Skipped, since it exists.");

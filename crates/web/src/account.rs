@@ -8,6 +8,7 @@ use axum::middleware::Next;
 use axum::response::Response;
 use keel_client::{Certified, Error, Keeper, Pick, Recency, User};
 use keel_proof::catalog::Project;
+use keel_proof::limits::PATH_BYTES;
 use keel_proof::{Key, Right, Version, VersionNumber};
 use serde::Deserialize;
 
@@ -75,6 +76,10 @@ impl FromRequestParts<Arc<Account>> for Target {
             Path::<String>::from_request_parts(parts, account).await.map_err(Failure::malformed)?;
         let Query(TargetQuery { path, version }) =
             Query::try_from_uri(&parts.uri).map_err(Failure::malformed)?;
+        // A page links to each folder on the path, so its size grows with the square of the path's length.
+        if path.len() > PATH_BYTES {
+            return Err(Failure::malformed(format!("a path may have at most {PATH_BYTES} bytes")));
+        }
         let project = account.user.client().project(&name).await?;
         let pick = version.map(VersionNumber).map_or(Pick::Latest, Pick::Version);
         Ok(Self { account: Arc::clone(account), key: Key::new(project.id, path), project, pick })

@@ -12,7 +12,7 @@ use futures_util::{FutureExt, StreamExt, TryStreamExt, future};
 use headers::{AcceptRanges, ContentLength, ContentRange, ETag, HeaderMapExt, IfRange};
 use keel_client::{Error, Md5, Pick, Recency, User};
 use keel_proof::content::Content;
-use keel_proof::{Document, Key, Metadata, Version};
+use keel_proof::{Document, Key, Metadata};
 use maud::Markup;
 use serde::Deserialize;
 use tokio_util::io::{ReaderStream, StreamReader};
@@ -105,12 +105,14 @@ fn verified_stream(user: User, key: Key, content: Content, range: Range<u64>) ->
     ))
 }
 
-/// Tells the script what an upload would follow: the latest version's number, and whether that is a live file.
+/// Tells the script what an upload would follow: the latest version's number, whether that is a live file, and when
+/// it was saved.
 pub async fn latest(target: Target) -> Result<impl IntoResponse> {
     let found = target.user().stat(&target.key, Pick::Latest, Recency::Fresh).await?.value;
-    let (number, is_live) =
-        found.map_or((0, false), |Version { number, content, .. }| (number.0, content.is_some()));
-    Ok(([(header::CONTENT_TYPE, "application/json")], format!(r#"{{"latest":{number},"live":{is_live}}}"#)))
+    let (number, is_live, time) =
+        found.map_or((0, false, 0), |version| (version.number.0, version.content.is_some(), version.time.0));
+    let json = format!(r#"{{"latest":{number},"live":{is_live},"time":{time}}}"#);
+    Ok(([(header::CONTENT_TYPE, "application/json")], json))
 }
 
 /// Saves the request's body. A body that is cut short is an error, and saves nothing.

@@ -92,8 +92,8 @@ pub async fn delete(target: Target, Query(seen): Query<Seen>) -> Result<Redirect
 /// Saves an old version again, as the newest.
 pub async fn restore(target: Target, Query(seen): Query<Seen>) -> Result<Redirect> {
     let (old, _) = target.version().await?;
-    target.user().restore(&target.key, &old, VersionNumber(seen.latest)).await?.saved()?;
-    Ok(Redirect::to(&with(&target.links().file(target.path()), "restored", old.number)))
+    let new = target.user().restore(&target.key, &old, VersionNumber(seen.latest)).await?.saved()?;
+    Ok(Redirect::to(&with(&target.links().version(target.path(), new), "restored", old.number)))
 }
 
 pub async fn share(target: Target, Form(grant): Form<Grant>) -> Result<Redirect> {

@@ -3,6 +3,10 @@
 //! A user shows their token once, and gets a session cookie. Browsers send a host's cookies to every port of that
 //! host, and on a login node other people own the other ports. So each user's pages lie under a prefix that only the
 //! token reveals, and the cookie is confined to that prefix.
+//!
+//! Over plain HTTP a browser cannot tell the site from a program that took its port after it stopped, and hands that
+//! program the token from a bookmark, and the prefix and the cookie from an open tab. So there all three are new at each
+//! start.
 
 use std::sync::Arc;
 
@@ -12,8 +16,8 @@ use axum::http::header::{self, HeaderMap, HeaderName, HeaderValue};
 use axum::http::{Method, StatusCode};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Redirect, Response};
-use headers::{Cookie, HeaderMapExt};
 use keel_client::{Error, Profile};
+use keel_http::new_secret;
 use keel_proof::Hash;
 use parking_lot::Mutex;
 use serde::Deserialize;
@@ -23,7 +27,7 @@ use crate::account::Account;
 use crate::failure::Failure;
 use crate::pages;
 
-/// Removing this file from a profile gives its user a new token at the next start.
+/// Holds the token for HTTPS. Removing this file from a profile gives its user a new token at the next start.
 const TOKEN_FILE: &str = "web.token";
 
 const COOKIE: &str = "keel-session";
@@ -40,7 +44,7 @@ pub const CONTENT_POLICY: &str =
 pub struct Credentials {
     token: String,
     prefix: String,
-    /// The cookie's value. It is new at each start, so it is of no use to whoever takes the port while the site is down.
+    /// The cookie's value.
     session: Mutex<String>,
     is_https: bool,
 }
@@ -52,9 +56,9 @@ pub struct SignIn {
 
 impl Credentials {
     pub fn of(profile: &Profile, is_https: bool) -> Result<Self, Error> {
-        let token = keel_http::secret(profile, TOKEN_FILE)?;
+        let token = if is_https { keel_http::secret(profile, TOKEN_FILE)? } else { new_secret() };
         let prefix = format!("/{:.20}", Hash::of("keel web prefix", &token));
-        Ok(Self { token, prefix, session: Mutex::new(new_session()), is_https })
+        Ok(Self { token, prefix, session: Mutex::new(new_secret()), is_https })
     }
 
     pub fn token(&self) -> &str {
@@ -71,19 +75,18 @@ impl Credentials {
         format!("{COOKIE}={}; Path={}/; HttpOnly; SameSite=Lax{secure}", self.session.lock(), self.prefix)
     }
 
-    /// Another port may have set a cookie of the same name, so each one is tried.
+    /// Programs on other ports set cookies too, which may have the same name or not be ASCII. So each cookie is
+    /// tried, as bytes.
     fn has_session(&self, headers: &HeaderMap) -> bool {
-        let (cookies, session) = (headers.typed_get::<Cookie>(), self.session.lock());
-        cookies.iter().flat_map(Cookie::iter).any(|(name, value)| name == COOKIE && is_same(value, &session))
+        let wanted = format!("{COOKIE}={}", self.session.lock());
+        let lists = headers.get_all(header::COOKIE).iter().map(HeaderValue::as_bytes);
+        let mut cookies = lists.flat_map(|list| list.split(|byte| *byte == b';'));
+        cookies.any(|cookie| is_same(cookie.trim_ascii(), &wanted))
     }
 }
 
-fn new_session() -> String {
-    keel_net::entropy().to_string()
-}
-
-fn is_same(offered: &str, secret: &str) -> bool {
-    offered.as_bytes().ct_eq(secret.as_bytes()).into()
+fn is_same(offered: impl AsRef<[u8]>, secret: &str) -> bool {
+    offered.as_ref().ct_eq(secret.as_bytes()).into()
 }
 
 /// Trades a token, from the address or from the form, for a cookie. The redirect takes it out of the address bar.
@@ -101,13 +104,13 @@ pub async fn sign_in(State(accounts): State<Arc<[Arc<Account>]>>, Form(form): Fo
 
 /// Ends the user's session in every browser.
 pub async fn sign_out(State(account): State<Arc<Account>>) -> Redirect {
-    *account.credentials.session.lock() = new_session();
+    *account.credentials.session.lock() = new_secret();
     Redirect::to("/")
 }
 
 pub async fn require_session(State(account): State<Arc<Account>>, request: Request, next: Next) -> Response {
     if !account.credentials.has_session(request.headers()) {
-        let why = "You are signed out. That happens whenever keel web starts again.";
+        let why = "You are signed out.";
         return (StatusCode::FORBIDDEN, pages::sign_in(Some(why))).into_response();
     }
     next.run(request).await

@@ -6,6 +6,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use axum::Router;
+use axum::extract::DefaultBodyLimit;
 use axum::http::header::CONTENT_TYPE;
 use axum::middleware::{from_fn, from_fn_with_state, map_response};
 use axum::routing::{MethodRouter, get, post};
@@ -18,6 +19,9 @@ use crate::account::{self, Account};
 use crate::guard::{self, Credentials};
 use crate::monitor::Monitor;
 use crate::{content, forms, pages};
+
+/// The most that a form may hold. An upload is streamed, and has no limit.
+const FORM_BYTES: usize = 16_000;
 
 pub struct Options {
     pub listen: SocketAddr,
@@ -108,7 +112,10 @@ fn routes(accounts: Vec<Arc<Account>>) -> Router {
     for account in accounts {
         router = router.nest(account.credentials.prefix(), routes_of(Arc::clone(&account)));
     }
-    router.layer(from_fn(guard::refuse_other_origins)).layer(map_response(guard::confine))
+    router
+        .layer(DefaultBodyLimit::max(FORM_BYTES))
+        .layer(from_fn(guard::refuse_other_origins))
+        .layer(map_response(guard::confine))
 }
 
 /// One user's routes. No GET changes a file or a right.

@@ -66,3 +66,7 @@ def test_a_labs_site_serves_each_member_over_https(cluster, browser, tmp_path):
     browser.shows("Sign in")
     browser.get(own_page)
     browser.shows("Owner")
+
+    # No impostor can answer over HTTPS, so there a token lasts, and the lab need not hand out new ones.
+    [again] = cluster.web("--tls-cert", pem, "--tls-key", pem)
+    assert again.split("?")[1] == own.split("?")[1]

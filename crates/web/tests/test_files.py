@@ -33,7 +33,11 @@ def test_a_large_file_goes_up_with_progress_and_comes_back(cluster, browser, pro
 def test_an_upload_replaces_a_file_only_when_told_to(cluster, browser, project, tmp_path):
     cluster.save(f"{project}/notes.txt", b"a colleague's")
     (tmp_path / "notes.txt").write_bytes(b"mine")
-    for yes, outcome, kept in [(False, "Skipped", b"a colleague's"), (True, "Saved as version 2", b"mine")]:
+    # The page was shown before that save, so the user cannot mean to replace it.
+    browser.find("#pick-files").send_keys(str(tmp_path / "notes.txt"))
+    browser.shows("saved after this page was shown", "#uploads")
+    browser.shows("notes.txt", "#listing")
+    for yes, outcome, kept in [(False, "Skipped, since it exists", b"a colleague's"), (True, "Saved as version 2", b"mine")]:
         browser.find("#pick-files").send_keys(str(tmp_path / "notes.txt"))
         browser.answer(yes)
         browser.shows(outcome, "#uploads")

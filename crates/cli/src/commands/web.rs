@@ -19,11 +19,11 @@ use super::user::Options;
 #[derive(clap::Args)]
 #[command(after_help = "Examples:
   keel web
-  keel web --listen 127.0.0.1:0      on a shared machine, where the usual port may be taken
+  keel web --listen 127.0.0.1:17480      on a login node, for ssh to forward
   keel web --listen 0.0.0.0:7443 --tls-cert lab.pem --tls-key lab.key --user /srv/keel/ada")]
 pub struct Args {
     /// Where to listen. Port 0 is any free one.
-    #[arg(long, value_name = "ADDRESS", default_value = "127.0.0.1:7480")]
+    #[arg(long, value_name = "ADDRESS", default_value = "127.0.0.1:0")]
     listen: SocketAddr,
     /// Speak HTTPS, with the certificate chain in this PEM file.
     #[arg(long, value_name = "FILE", requires = "tls_key")]

@@ -1,12 +1,13 @@
 //! `keel web`, asked what no honest browser would ask. The tests in `crates/web/tests` use a browser.
 
+use std::fs;
 use std::io::{BufRead, BufReader, Read, Write};
 use std::net::{Shutdown, TcpStream};
 use std::process::Stdio;
 
 use keel_client::{HOME_VARIABLE, Profile};
 
-use crate::harness::{Cluster, PATIENCE, Process, fails, keel, succeeds};
+use crate::harness::{Cluster, PATIENCE, Process, eventually, fails, keel, succeeds};
 
 const OWN_PAGE: &str = "Sec-Fetch-Site: same-origin";
 
@@ -30,12 +31,13 @@ struct Answer {
 }
 
 impl Site {
-    fn start(cluster: &Cluster, others: &[&str]) -> Self {
+    fn start(cluster: &Cluster, options: &[&str]) -> Self {
+        let users = 1 + options.iter().filter(|option| **option == "--user").count();
         let mut command = cluster.keel(&["web", "--json", "--listen", "127.0.0.1:0"]);
-        command.args(others.iter().flat_map(|folder| ["--user", folder]));
+        command.args(options);
         let mut process = Process(command.stdout(Stdio::piped()).stderr(Stdio::null()).spawn().unwrap());
         let (mut host, mut tokens) = (String::new(), Vec::new());
-        for line in BufReader::new(process.0.stdout.as_mut().unwrap()).lines().take(1 + others.len()) {
+        for line in BufReader::new(process.0.stdout.as_mut().unwrap()).lines().take(users) {
             let line: serde_json::Value = serde_json::from_str(&line.unwrap()).unwrap();
             let (url, token) = line["url"].as_str().unwrap().split_once("/?token=").unwrap();
             host = url.trim_start_matches("http://").to_owned();
@@ -93,7 +95,7 @@ fn only_a_users_own_session_opens_their_pages() {
         own.site(),
     )
     .unwrap();
-    let site = Site::start(&cluster, &["guest"]);
+    let site = Site::start(&cluster, &["--user", "guest"]);
     for wrong in ["", &site.tokens[0][..39], &"0".repeat(40)] {
         let answer = site.ask(&format!("GET /?token={wrong}"), &[], "");
         assert_eq!((answer.status, answer.header("set-cookie")), (403, ""));
@@ -114,15 +116,20 @@ fn only_a_users_own_session_opens_their_pages() {
     let open = site.ask("GET /", &[], "");
     assert!(!open.body.contains(&owner.prefix) && !open.head.contains(&owner.prefix));
 
-    // A token outlives the program. A cookie outlives neither the program nor a sign-out.
+    // Any other program on the host may set cookies, and the browser sends those too.
+    let among_others = owner.cookie.replace("Cookie: ", "Cookie: city=Tromsø; keel-session=0; ");
+    assert_eq!(hello(&site, &owner.prefix, &[&among_others]), 200);
+
+    // Whoever takes the port after the site has stopped may be sent all three secrets, so none works again.
     let later = Site::start(&cluster, &[]);
-    assert_eq!(later.tokens[0], site.tokens[0]);
-    assert_eq!(hello(&later, &owner.prefix, &[&owner.cookie]), 403);
+    assert_eq!(later.ask(&format!("GET /?token={}", site.tokens[0]), &[], "").status, 403);
+    assert_eq!(hello(&later, &owner.prefix, &[&owner.cookie]), 404);
+    assert_eq!(hello(&later, &later.sign_in(0).prefix, &[&owner.cookie]), 403);
     site.ask(&format!("POST {}/sign-out", owner.prefix), &[&owner.cookie, OWN_PAGE], "");
     assert_eq!(hello(&site, &owner.prefix, &[&owner.cookie]), 403);
 
     let help = succeeds(keel(&["web", "--help"]).env(HOME_VARIABLE, own.folder()));
-    assert!(help.contains("[default: 127.0.0.1:7480]"), "{help}");
+    assert!(help.contains("[default: 127.0.0.1:0]"), "{help}");
 }
 
 #[test]
@@ -150,6 +157,13 @@ fn no_request_from_elsewhere_or_cut_short_or_outdated_changes_a_file() {
         assert_eq!(site.ask(&outdated, &[&cookie, OWN_PAGE], "").status, 409, "{outdated}");
     }
     assert_eq!(succeeds(&mut cluster.keel(&["cat", "keel://demo/note"])), "second");
+
+    // The page that announces a restore must not show a later save as the restored file.
+    let restore = format!("POST {prefix}/projects/demo/restore?path=note&version=1&latest=2");
+    let restored = site.ask(&restore, &[&cookie, OWN_PAGE], "");
+    assert_eq!(site.ask(&put(3), &[&cookie, OWN_PAGE], "fourth").status, 200);
+    let page = site.ask(&format!("GET {}", restored.header("location")), &[&cookie], "").body;
+    assert!(page.contains("Version 1 is back") && page.contains("The latest is version 4"), "{page}");
 }
 
 #[test]
@@ -191,4 +205,82 @@ fn the_first_page_lists_projects_while_the_catalog_has_no_quorum() {
     let page = site.ask(&format!("GET {prefix}/projects"), &[&cookie], "");
     assert_eq!(page.status, 200, "{}", page.body);
     assert!(page.body.contains("/projects/demo") && page.body.contains("may be missing"), "{}", page.body);
+}
+
+#[test]
+fn a_request_cannot_make_the_site_hold_much_memory() {
+    let cluster = Cluster::start();
+    let site = Site::start(&cluster, &[]);
+    let Session { prefix, cookie } = site.sign_in(0);
+    // A page links to each folder on its path, so its size grows with the square of the path's.
+    let people = |slashes| format!("GET {prefix}/projects/demo/people?path={}", "/".repeat(slashes));
+    assert_eq!([1024, 1025].map(|slashes| site.ask(&people(slashes), &[&cookie], "").status), [200, 400]);
+
+    // Anyone may send this form.
+    let form = [OWN_PAGE, "Content-Type: application/x-www-form-urlencoded"];
+    assert_eq!(site.ask("POST /", &form, &format!("token={}", site.tokens[0])).status, 303);
+    assert_eq!(site.ask("POST /", &form, &format!("token={}", "0".repeat(17_000))).status, 413);
+}
+
+#[test]
+fn a_download_that_fails_midway_is_seen_to_be_short_and_can_be_resumed() {
+    // Far more than the site and the kernel read ahead.
+    const SIZE: usize = 64 << 20;
+    let mut cluster = Cluster::start();
+    let content = Vec::from_iter((0..SIZE as u64 / 8).flat_map(u64::to_le_bytes));
+    fs::write(cluster.folder().join("large"), &content).unwrap();
+    succeeds(&mut cluster.keel(&["cp", "large", "keel://demo/large"]));
+    let site = Site::start(&cluster, &["--timeout", "10s"]);
+    let Session { prefix, cookie } = site.sign_in(0);
+    let begin = |headers: &str| {
+        let (mut stream, mut head) = (TcpStream::connect(&site.host).unwrap(), String::new());
+        stream.set_read_timeout(Some(PATIENCE)).unwrap();
+        let line = format!("GET {prefix}/projects/demo/content?path=large&version=1 HTTP/1.1");
+        write!(stream, "{line}\r\nConnection: close\r\n{cookie}\r\n{headers}\r\n").unwrap();
+        let mut body = BufReader::new(stream);
+        while !head.ends_with("\r\n\r\n") {
+            assert_ne!(body.read_line(&mut head).unwrap(), 0, "{head}");
+        }
+        (head, body)
+    };
+
+    let ((head, mut body), mut received) = (begin(""), vec![0; 1000]);
+    assert!(head.contains(&format!("content-length: {SIZE}\r\n")), "{head}");
+    body.read_exact(&mut received).unwrap();
+    cluster.kill_all();
+    body.read_to_end(&mut received).unwrap();
+    assert!(received.len() < SIZE && content.starts_with(&received), "{} bytes came", received.len());
+
+    let profile = cluster.profile();
+    profile.directory().servers.values().for_each(|server| cluster.restart(&server.name));
+    succeeds(&mut cluster.keel(&["ls", "keel://demo"]));
+    begin(&format!("Range: bytes={}-\r\n", received.len())).1.read_to_end(&mut received).unwrap();
+    assert!(received == content);
+}
+
+#[test]
+fn a_server_that_came_back_with_an_empty_disk_is_shown_under_repair() {
+    let mut cluster = Cluster::start();
+    // Without these two, no ring of seven can admit it again, so the repair lasts until the page has shown it.
+    cluster.kill(&["hamburg-primary", "bergen-primary", "lisbon-primary"]);
+    fs::remove_dir_all(cluster.server("hamburg-primary").join("data")).unwrap();
+    cluster.restart("hamburg-primary");
+    let site = Site::start(&cluster, &[]);
+    let Session { prefix, cookie } = site.sign_in(0);
+    eventually("the page shows the repair", || {
+        let page = site.ask(&format!("GET {prefix}/cluster"), &[&cookie], "").body;
+        let repairs = page.split("<section").find(|section| section.contains("Repairs under way"));
+        repairs.is_some_and(|list| list.contains("hamburg-primary is") && !list.contains("bergen-primary"))
+    });
+}
+
+#[test]
+fn a_connection_is_probed_so_that_a_browser_that_vanishes_frees_its_place() {
+    let cluster = Cluster::start();
+    let site = Site::start(&cluster, &[]);
+    let stream = TcpStream::connect(&site.host).unwrap();
+    let [own, sites] = [stream.local_addr(), stream.peer_addr()].map(|address| address.unwrap().port());
+    // The site's end is established (01), has nothing queued, and runs the keepalive timer (02).
+    let line = format!(":{sites:04X} 0100007F:{own:04X} 01 00000000:00000000 02:");
+    eventually("the timer runs", || fs::read_to_string("/proc/net/tcp").unwrap().contains(&line));
 }

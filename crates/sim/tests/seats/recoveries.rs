@@ -175,6 +175,27 @@ fn no_handover_is_planned_for_a_ring_that_certifies_nothing_whatever_its_members
     );
 }
 
+/// The cluster's web page watches for as long as it is open.
+#[test]
+fn watching_a_ring_that_has_stopped_takes_about_one_survey_a_second() {
+    let mut sim = cluster(1, []);
+    save(&mut sim, 0, 100);
+    sim.lose(|_, _, message| between_members(message).is_some());
+    sim.run_for(secs(1));
+    let surveys = Rc::new(Cell::new(0));
+    let counted = Rc::clone(&surveys);
+    sim.lose(move |_, to, message| {
+        let is_survey =
+            to == Node::Server(ServerId(0)) && matches!(message, Message::Ring(ToRing::Survey(_)));
+        counted.set(counted.get() + u64::from(is_survey));
+        false
+    });
+    let job =
+        sim.operate(async |operator| operator.watch(&operator.survey().await, &[RING], &[]).await.stopped);
+    assert_eq!(sim.finish(&job, JOB).unwrap(), [(RING, Stoppage::NoNewHead)].into());
+    assert!((2..=12).contains(&surveys.get()), "{surveys:?}");
+}
+
 /// The commit votes for the last heads reach only the liar, which hides from the operator's first survey.
 #[test]
 fn a_certificate_that_a_liar_has_held_back_does_not_show_that_a_ring_saves() {

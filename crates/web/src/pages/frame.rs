@@ -139,5 +139,6 @@ pub fn failure(heading: &str, detail: &str) -> Markup {
 }
 
 pub async fn not_found() -> Failure {
-    Failure::new(StatusCode::NOT_FOUND, "there is no such page")
+    let advice = "there is no such page; if keel web has started again, open the new address that it printed";
+    Failure::new(StatusCode::NOT_FOUND, advice)
 }
