@@ -18,8 +18,11 @@ pub fn pack(tree: &Path, work: &Path, out: &Path) -> Result<()> {
     let source = |name: &str| fs::read_to_string(root().join("deploy/debian").join(name));
     let usr = work.join("usr");
     copy_tree(tree, &usr)?;
-    follow_debians_layout(&usr)?;
     write(&usr.join("share/doc/keel/copyright"), source("copyright")?)?;
+    let date = output(Command::new("date").args(["--utc", "--rfc-email"]))?;
+    let changelog = source("changelog")?.replace("{version}", VERSION).replace("{date}", date.trim());
+    write(&usr.join("share/doc/keel/changelog"), changelog)?;
+    follow_debians_layout(&usr)?;
 
     let units = work.join("lib/systemd/system");
     write(
@@ -50,5 +53,6 @@ pub fn pack(tree: &Path, work: &Path, out: &Path) -> Result<()> {
 fn follow_debians_layout(usr: &Path) -> Result<()> {
     fs::rename(usr.join("share/zsh/site-functions"), usr.join("share/zsh/vendor-completions"))?;
     fs::remove_file(usr.join("share/doc/keel/LICENSE"))?;
-    run(Command::new("gzip").args(["--best", "--no-name", "--recursive"]).arg(usr.join("share/man")))
+    let compressed = ["share/man", "share/doc/keel/changelog"].map(|path| usr.join(path));
+    run(Command::new("gzip").args(["--best", "--no-name", "--recursive"]).args(compressed))
 }
