@@ -28,8 +28,12 @@ notebook hands the neighbour the session. `SameSite` does not help, because ever
 | the token in the page's storage, sent as a header | A link, an image and a download cannot send a header, so every page would need script, and files would need signed addresses. |
 | a cookie whose `Path` is a secret prefix | Chosen. A neighbour who sees the address over a shoulder, and also lures the user to their port, gets the session. Neither is enough alone. |
 
-The prefix is a hash of the token, so bookmarks last. The cookie is new at each start, so it is worthless to someone who takes the port while the site is down. Such a squatter does learn
-the prefix from a bookmark, and could show a false form that asks for the token. Only HTTPS prevents that.
+The prefix is a hash of the token. At first the token lasted and the port was fixed, so that bookmarks would last, and only the cookie was new at each start. **That was wrong.** A new cookie means signing
+in again, so the address that people bookmark is the one with the token. Opened while the site is down, it hands the token to whoever has taken the port, and the token works again at the next start. An open
+cluster's page also sends that squatter the prefix every 2 s.
+
+So over plain HTTP the token is now new at each start, and the prefix with it. The default port is any free one, because a squatter's page could install a service worker, which would see the next token at that
+port. We reasoned that last attack out, and did not run it. Over HTTPS nobody else can answer, so a lab's tokens last. The price is that there are no bookmarks without HTTPS.
 
 For the same reason a change needs `Sec-Fetch-Site: same-origin`, or an `Origin` that is the host. A test in Chromium attacks from another port, and is even told the prefix.
 
@@ -44,6 +48,18 @@ server's own loopback address, and are only that server's word. The page times i
 
 **A wrong guess.** We expected the monitor's fresh reads to catch any lying cache at its site. The test with a lying cache passed once, and then waited 120 s in vain. A site's fresh readers of the catalog all go to the same
 secondary, on purpose, and the liar was the other one. A client does draw its secondary at random for reads that may be stale, but only once. So the monitor now makes one such read a second with a new client. The test was not changed.
+
+A ring that had stopped used to be surveyed every 250 ms for as long as the page was open: 27 surveys for each 10 s watch, in the simulator. The pause now grows to half the time waited, and a watch takes at most 12.
+
+## What a second look found
+
+| what was tried | what happened | now |
+|---|---|---|
+| the People page, with a path of 20,000 slashes | It answered with 202 MB, since it links to each folder on the path and asks no server about the path. | A path over 1,024 bytes is refused. |
+| a cookie with `é`, as any program on another port may set | The library that parsed cookies dropped them all, so signing in failed until that cookie was deleted. | Cookies are compared as bytes. |
+| an upload from a page that was shown before a colleague's save | It asked only whether to replace a file that "exists", and one yes covered a whole batch. | A file that is newer than the listing's certificate is skipped. |
+| killing every server in the middle of a download | Chromium kept its unfinished file, as it should. | It has a test. |
+| unpacking the tarball as `install.md` said | `~/.local/share` went from mode 700 to 755. | The command has `--no-overwrite-dir`. |
 
 ## The binary
 
@@ -66,4 +82,5 @@ machine under systemd, where it ran one server of four and both gateways, throug
 The virtual machine was emulated in software, and so very slow. With four processors its idle cluster kept changing leaders and answered nothing. With eight it worked, but each idle ring certified about six heads a second
 in place of one. The same binary idles normally on real processors. We have not found out why slowness makes empty heads.
 
-`lintian` objects that the package has no Debian changelog and no real maintainer's address, and that its scripts call `systemctl` directly.
+The package has since gained a changelog, and stops its units through `deb-systemd-invoke`, as `lintian` asked. That change was checked with `lintian`, on a package of the development binary, and not under systemd.
+The maintainer's address is a placeholder.

@@ -69,6 +69,7 @@ pub async fn download(target: Target, request: HeaderMap) -> Result<Response> {
     let body = verified_stream(target.user().clone(), target.key.clone(), content, range.clone());
     let mut response =
         attachment(pages::name_of(target.path()), image_type(target.path()).unwrap_or(OPAQUE), body);
+    // The length tells a browser that a download was cut short, and the tag lets it resume.
     response.headers_mut().typed_insert(tag);
     response.headers_mut().typed_insert(AcceptRanges::bytes());
     response.headers_mut().typed_insert(ContentLength(range.end - range.start));

@@ -245,7 +245,7 @@ fn a_download_that_fails_midway_is_seen_to_be_short_and_can_be_resumed() {
     };
 
     let ((head, mut body), mut received) = (begin(""), vec![0; 1000]);
-    assert!(head.contains(&format!("content-length: {SIZE}\r\n")), "{head}");
+    assert!(head.contains(&format!("content-length: {SIZE}\r\n")) && head.contains("etag: \""), "{head}");
     body.read_exact(&mut received).unwrap();
     cluster.kill_all();
     body.read_to_end(&mut received).unwrap();

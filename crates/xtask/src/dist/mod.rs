@@ -42,7 +42,7 @@ pub fn make() -> Result<()> {
     lay_out(&binary, &tree)?;
     let tarball = out.join(format!("{name}.tar.gz"));
     run(Command::new("tar")
-        .args(["--owner=0", "--group=0", "-czf"])
+        .args(["--owner=0", "--group=0", "--mode=u=rwX,go=rX", "-czf"])
         .arg(tarball)
         .arg("-C")
         .arg(&work)
