@@ -64,8 +64,10 @@ to six members. The machine was crowded, so the waits of these runs mean little.
 |---|---|
 | 350 from the start, before the last three mends above | The ring collapsed before it had spread: about 80 answers a second, and 10 to 20 copies sent by clients for each. Its copies crawled over the same full link. 25,074 saves got no answer. |
 | 100, then 200 from 50 s, then 300 from 90 s, before the last mend | Every save was answered. The ring had split by 16 s, its parts were led by all four primaries of its home by 49 s, and it ended as 10 rings. |
+| 350 from the start, with every mend, at `e8c2fe0` | No better. It split into four rings by 31 s, but their first moves took up to 47 s. Servers sent 17 copies for each answered save, 244 leaders were replaced, and 25,007 saves got no answer. |
 
-So balancing keeps up with load that grows, if the policy's limit is well below what a group holds. We have not shown that it rescues a ring that is already far beyond that.
+So balancing keeps up with load that grows, if the policy's limit is well below what a group holds. It does not rescue, within two minutes, a ring that is already far beyond that.
+We suspect that the joiners' copies and fetches fill the very links that they are to relieve, since several rings copy from one server at once. We did not trace it.
 
 ## Hot files
 
