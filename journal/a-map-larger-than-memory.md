@@ -42,7 +42,7 @@ We read each thread's own counters in `/proc`, with 600,000 files, a tenth of th
 At 1,000 saves and 2,000 reads a second the ring's thread read nothing, and its prefetching threads 5.4 MB/s.
 
 - **The vote log's writer read 650 kB/s.** It overwrites old segments, and to change part of a page that is not cached the kernel first reads the page. That was on
-  the path of every vote. A write now ends at the end of a page.
+  the path of every vote. A write now ends at the end of a page, and the writer reads 9 kB/s.
 - **The collector** made 4,000 to 6,000 single reads a second on the thread that stores checkpoints, and new nodes pile up in memory while a checkpoint waits. It now has its own
   thread, may fall eight checkpoints behind, and reads a segment in stretches of 256 KiB.
 - Files that are read at random now say so to the kernel. This machine's readahead was 8 MiB. We did not measure that change by itself.
@@ -71,7 +71,8 @@ The servers were started again for the audit, this time with their page cache le
 So saves' p99 was 1.2 times the small run's, and **reads miss their bar by far.** Their p99 sat at 94 ms in most spans, which is Boston's round trip to Europe and not the time of a disk. Boston's own p99 was 172 ms.
 We infer that its secondary was passing over its own primary, and we do not know why.
 
-With 600,000 files, a tenth of the caches and a load of a fifth, on a crowded machine, the load was carried, the killed primary voted 2.9 s after its restart, and the audit ended with the page cache still being dropped.
+With 600,000 files, a tenth of the caches and a load of a fifth, on a crowded machine, two runs carried the load, and their audits ended with the page cache still being dropped twice a second.
+The killed primary voted 2.9 and 2.2 s after its restart. Before the kill, reads' p99 over spans of 5 s was 28 to 53 ms in the first run, and 7 to 17 ms in the second, which had the final code and a quieter machine.
 
 ## What still waits for the device
 
