@@ -13,11 +13,6 @@ use keel_machine::{Action, Machine, Now, Part, RareEvent};
 use crate::mailbox::Mailbox;
 use crate::world::World;
 
-/// The share of its thread's time that a busy primary gives to reads.
-const READS_ONE_IN: u32 = 8;
-/// The same thread feeds the secondaries, which leave a parent that trails by 100 ms.
-const LONGEST_GIVING_WAY: Duration = Duration::from_millis(40);
-
 #[derive(Clone, Copy)]
 pub(crate) struct Clock {
     origin: Instant,
@@ -61,17 +56,6 @@ impl Driver {
             self.mailbox().wait(deadline);
             let woke = Instant::now();
             rest_until = (self.handle_a_run() > 1).then(|| woke + least_cycle(self.part));
-            self.give_way_to_the_ring(woke.elapsed());
-        }
-    }
-
-    /// Reads can go to any secondary, and saves only here. So while both wait, a primary serves reads for only a
-    /// part of the time. That also slows their replies, which share the network's threads with votes.
-    fn give_way_to_the_ring(&mut self, worked: Duration) {
-        let is_behind = |part| self.world.mailboxes.get(part).is_some_and(Mailbox::has_a_backlog);
-        if self.part == Part::Tree && is_behind(Part::Tree) && is_behind(Part::Ring) {
-            self.poll();
-            std::thread::sleep((worked * (READS_ONE_IN - 1)).min(LONGEST_GIVING_WAY));
         }
     }
 

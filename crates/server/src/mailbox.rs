@@ -202,12 +202,8 @@ impl Mailbox {
 
     /// Whether the server's own inputs wait, or so many of others that waiting for more would gain nothing.
     pub fn is_pressing(&self) -> bool {
-        !self.queues.lock().own.is_empty() || self.has_a_backlog()
-    }
-
-    pub fn has_a_backlog(&self) -> bool {
         let queues = self.queues.lock();
-        queues.servers.messages + queues.clients.messages > CLIENT_RUN.messages / 2
+        !queues.own.is_empty() || queues.servers.messages + queues.clients.messages > CLIENT_RUN.messages / 2
     }
 
     /// Ends when there are inputs.
