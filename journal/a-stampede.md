@@ -1,7 +1,7 @@
 # A stampede
 
 **Decided:** all clients together have one share of a server's network threads. While an account's queue stands, its newest read goes first, and stale reads are dropped. Connections are accepted no faster than handshakes end.
-**Status:** holds. **Code:** `net/src/accept/turns.rs`, `machine/src/backlog.rs`, `net/src/accept/handshakes.rs`.
+**Status:** holds, but a ring that is short of cores still takes over 10 s to recover. **Code:** `net/src/accept/turns.rs`, `machine/src/backlog.rs`, `net/src/accept/handshakes.rs`.
 
 ## The collapse was not the reads'
 
@@ -19,6 +19,15 @@ The real server had the same flaw in a milder form: each sponsor had four turns,
 That ended the collapse, but did not meet the bar of 10 s. The rest was the policy on saves: waiting saves were offered again 10,000 times a second, which took 40% of the leader's network threads.
 And a backlog of 3,200 saves, with room for 300 more a second, takes 10.7 s to clear however little is wasted.
 
+With the leader paced by what TCP delivers, three seeds replace no leader, but none recovers in the trial's 15 s, and one leaves 69 saves unanswered.
+
+Real processes, at 44f9df8, with 2,000 separate clients and the whole cluster on one idle machine, one run each:
+
+| `peak.toml` and `stampede.toml` | cores: given, used | recovery | leaders replaced |
+|---|---|---|---|
+| `--load 0.4` | 32, 24 | 8.3 s | 0 |
+| `--load 0.25` | 14, 13 | none. It was overloaded before the pause too | 19 |
+
 ## Stale reads
 
 A server that works through a long queue oldest first answers only reads whose clients have asked elsewhere. So once an account's oldest read has waited 40 ms, its newest goes first.
@@ -26,6 +35,11 @@ A read names its patience, 1 s at first and doubling with each late server, and 
 
 - The patience is a length of time, counted from the read's arrival. A time of day would count the wait in the socket too, but a client's clock may be off by most of a minute.
 - A dropped read gets no reply. "Busy" would send it on to another server at once, where silence leaves it to the doubling waits that [bound a read](bounding-a-read.md).
+
+**A fixed share for a primary's reads gained nothing.** When a whole cluster is short of cores, reads leave the secondaries for the primaries. `peak.toml` on 10 cores answered 41,000 reads a second, and
+only 450 saves of 5,000. So we made the thread that serves reads rest for seven eighths of the time while it and the ring's thread both had a backlog (the commit "Try giving a busy primary's reads an eighth of
+their thread"). In two pairs of runs side by side, at `--load 0.35` on six cores of a crowded machine, it answered 243 and 192 saves a second, against 279 and 209 without. We removed it. Those runs starve the
+clients too, so separate machines may tell another story. What bounds a primary's reads today is that they have one thread, and a part of the clients' turns on the network.
 
 ## 12,000 handshakes
 
@@ -62,5 +76,7 @@ We switched each off in turn, and ran the tests of the client's core and of the 
 | a second opinion before a copy; more patience after each move | yes | no change |
 | a slack that follows the answers | no | no clear change. Saves and fresh reads need it for slow signers |
 | forgiving a secondary that the member overtook | no | no clear change |
+
+We deleted none. The last is the only one that nothing here misses, but it answers [a collapse on real machines](sharing-one-machines-cores.md) that these trials cannot show, and we have not yet timed the peak without it.
 
 The windows of copies and of clients' transfers had one rule, and are now one type (`machine/src/flow/window.rs`). The depot's window goes by echoes on another lane, and stays apart.

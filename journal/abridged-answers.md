@@ -30,7 +30,7 @@ an earlier study on a busy machine found 24 and 60. In a project that is being s
 
 ## The processor time is still spread thin
 
-We set out to halve what secondaries and clients cost at peak, and **did not**. These are shares of `perf record -g` on `one-cache.toml`:
+We set out to halve what secondaries and clients cost at peak, and **did not**: on one idle machine, at 44f9df8, they took 7.0 and 8.7 cores, as before. These are shares of `perf record -g` on `one-cache.toml`:
 
 | the secondary | % | the lab's client | % |
 |---|---|---|---|
