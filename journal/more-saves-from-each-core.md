@@ -90,6 +90,9 @@ keel-lab run lab/workloads/peak.toml --set files=20000 --set duration_s=7 --set 
 
 At peak the primaries took 13.3 cores on `02c861d`, and 12.0 on `9ebf2b3`. The host took 13 core-seconds from each of those runs, so their waits say little.
 
+Bundled votes, shared replies and the third network thread came later, and **their gains were not timed apart.** They rest on the profile's shares and on counts of bytes. At 1,000 saves a
+second, side by side on a crowded machine, the primaries took 1.15 cores before all of this and 1.16 after.
+
 ## Threads for the network, and pushes on one tick
 
 Three clusters ran side by side on a crowded machine, each at `peak.toml --load 0.15`, twice. The variants were switches in one build, which we did not keep.
