@@ -482,8 +482,10 @@ fn a_handover_that_is_revealed_after_the_fence_saves_nothing_for_the_recovery_to
 
     // A fence outlasts a checkpoint and a restart.
     sim.run_for(secs(12));
-    sim.cut_power(ServerId(0));
-    sim.start(ServerId(0));
+    for fenced in [ServerId(0), sim.shape.spare(0)] {
+        sim.cut_power(fenced);
+        sim.start(fenced);
+    }
     is_revealed.set(true);
     let during = begin_save(&mut sim, 0, 100);
     sim.run_for(secs(10));
