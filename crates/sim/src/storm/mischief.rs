@@ -350,6 +350,8 @@ impl Mischief {
             Attack::Censor,
             Attack::Starve,
             Attack::FalseBusy,
+            Attack::ImitateCongestion,
+            Attack::FillOwnLink,
             Attack::SlowFeed { delay },
             Attack::Mutate,
             Attack::Mutate,
