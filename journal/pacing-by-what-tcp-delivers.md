@@ -87,6 +87,20 @@ seven shortages at one seed. Figures are p99 excess in ms unless they say otherw
 The pacer also replaced the two discounts on grace, a new leader's extra grace, its smaller first window, and the client's second timer.
 We did not switch off rule L7's limits or the backoff, each of which has a test of its own.
 
+## What a review found
+
+A reader who had not written the change attacked it in the simulator. Each row is now a test. The trials had missed the first two
+because all their saves are of 4 KiB and their loads are steady.
+
+| attack | what happened | the fix |
+|---|---|---|
+| A copy of 300 saves of 64 KiB, at f = 2 behind 100 Mbit/s | 17 to 19 leaders replaced, and 35 to 53 saves unanswered. A share of 96 KiB let in two requests of 72 KiB, and twelve of them take the link for 400 ms. | A request must fit in the share whole. That alone replaced no leader, but the copy took 22 to 26 s: one such save is a block of 31 ms, which queues behind itself, and the pacer took that for a full link. With that time left out, 11.5 s. The second fix alone is enough at 100 Mbit/s, but at 70 it replaces 8 leaders. Limiting relays by weight did not help. |
+| Eight saves of 16 KiB every 400 ms, behind 40 Mbit/s | Each burst waited 50 ms for the pacer, so the leader said "busy" without hard work, and was replaced. | A queue behind the pacer counts only once the leader works hard. |
+| A burst to the leader, then 100 requests to the other members alone, with no retry | The busy leader asked for none, nobody named them again, and the leader was replaced 2.5 s later. | A member names its requests again while one is overdue with no excuse. |
+| f members say that an idle leader is busy | Clients believed them, so a gate that had once narrowed would never grow again. | The leader says so too, and a client needs f+1 members. |
+| Saves that will be refused | The pacer was charged for content that is not sent. Anyone could so use up its rate, or grow the rate past the link's. | The pacer is charged for the block as sent. |
+| A link falls below half of the pacer's rate | The rate is then never half in use, so nothing lowered it. We saw this in a test of the pacer alone. | Losing a lead while TCP shows a queue halves the rate, down to 100 Mbit/s. |
+
 **Wrong guesses.** We thought that the healthy peak had become slower with the last redesign, from 120 to about 180 ms. On these
 machines that same code gave 55 ms, so most of it was the machines. We also thought that a leader's window was the one mechanism
 needed. It is still needed for processors, but on a link it did harm: the simulated bulk copy is 6% faster without it.

@@ -1,12 +1,20 @@
 //! Rows of `cargo xtask sim trials` and `sim caches` that once missed their bar. See
 //! `journal/a-leader-must-earn-its-place.md` and `journal/reading-past-bad-caches.md`.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use keel_adversary::Attack;
-use keel_proof::Condition;
+use keel_client::core::Session;
+use keel_machine::RareEvent;
+use keel_proof::limits::INLINE_BYTES;
+use keel_proof::{Blob, Condition, Epoch, Op, RingId, ServerId};
 use keel_sim::trial::{CacheTrial, Congestion, Harm, Trial, Victims, congestion_rows, rows};
-use keel_sim::{Ask, Capacity, Detail, Processors, Shape, Sim};
+use keel_sim::{Ask, Capacity, DAWN, Detail, Processors, Shape, Sim, key};
+use keel_wire::ring::{Asker, Intent, ToRing};
+use keel_wire::{Message, Tag};
+
+const RING: RingId = RingId(1);
 
 fn meets_its_bar(name: &str, seed: u64, seconds: u64) {
     let row = rows().into_iter().find(|row| row.name == name).unwrap();
@@ -123,4 +131,103 @@ fn finite_links_and_processors_each_delay_a_burst_and_replay_exactly() {
         assert!(time > free + Duration::from_millis(50), "{time:?} against {free:?}");
         assert_eq!(burst(links, processors), (time, digest));
     }
+}
+
+/// Requests of user 0 that its client knows nothing of, and so never retries.
+fn submit_once(sim: &mut Sim, to: &[ServerId], nonces: Range<u64>) {
+    let session = Session::new(key("user", 0), sim.directory.cluster, &key("link", 0).public());
+    let asker = Asker { tag: Tag(u32::MAX.into()), ring: RING, epoch: Epoch(0) };
+    for nonce in nonces {
+        let op = Op::Delete { condition: Condition::Always };
+        let delete = session.prepare(DAWN + sim.now(), nonce, sim.file("a"), op, Blob::default()).unwrap();
+        for member in to {
+            let submit = ToRing::Submit { asker, update: delete.update(), intent: Intent::Order };
+            sim.pester(0, *member, Message::Ring(submit));
+        }
+    }
+}
+
+/// The burst makes the leader busy for a moment, and a busy leader asks for nothing that the members name.
+#[test]
+fn requests_that_only_the_members_hold_do_not_depose_a_leader_that_was_busy() {
+    let mut sim = Sim::new(0, Shape::tolerating(1), Detail::Faults);
+    sim.run_for(Duration::from_secs(3));
+    let (leader, members) = (sim.leader(RING), sim.members(RING));
+    submit_once(&mut sim, &[leader], 0..400);
+    sim.run_for(Duration::from_millis(200));
+    submit_once(&mut sim, &members[1..], 400..500);
+    sim.run_for(Duration::from_secs(5));
+    assert_eq!(sim.rare.get(&RareEvent::DeposedLeader), None);
+}
+
+/// Or anyone could use up the pacer's rate with refused saves, and so teach the pacer a rate that the link lacks.
+#[test]
+fn the_content_of_a_refused_save_is_not_paced_since_it_is_not_sent() {
+    let time_for_a_burst = |condition| {
+        let mut sim = Sim::new(0, Shape::tolerating(1), Detail::Nothing);
+        let (file, content) = (sim.file("a"), Blob::from(vec![1; INLINE_BYTES as usize]));
+        sim.call(1, Ask::Save(file.clone(), content.clone(), Condition::Always));
+        let began = sim.now();
+        let calls = [(); 30].map(|()| sim.ask(1, Ask::Save(file.clone(), content.clone(), condition)));
+        assert!(calls.into_iter().all(|call| sim.wait(call).outcome().is_some()));
+        sim.now() - began
+    };
+    let [applied, refused] = [Condition::Always, Condition::Absent].map(time_for_a_burst);
+    assert!(refused + Duration::from_millis(150) < applied, "{refused:?} against {applied:?}");
+}
+
+/// An idle cluster in which each primary has a link of this speed.
+fn behind_links(faults: usize, mbit_s: u64) -> Sim {
+    let links = Some(Capacity { primary_mbit_s: Some(mbit_s), ..Capacity::default() });
+    let mut sim = Sim::new(0, Shape { links, ..Shape::tolerating(faults) }, Detail::Nothing);
+    sim.run_for(Duration::from_secs(2));
+    sim
+}
+
+/// Begins all the saves at once, at the leader's site, and waits for their outcomes.
+fn copy(sim: &mut Sim, saves: usize, bytes: usize) {
+    let save = Ask::Save(sim.file("a"), vec![1; bytes].into(), Condition::Always);
+    for call in Vec::from_iter((0..saves).map(|_| sim.ask(1, save.clone()))) {
+        assert!(sim.wait(call).outcome().is_some());
+    }
+}
+
+/// `keel status` prints these figures.
+#[test]
+fn a_leader_reports_a_full_link_and_its_rate_only_while_the_link_is_full() {
+    let mut sim = behind_links(1, 50);
+    let full_links = |sim: &mut Sim| {
+        let job = sim.operate(async |operator| operator.survey().await);
+        let survey = sim.finish(&job, Duration::from_secs(30)).unwrap();
+        let seats = survey.rings[&RING].seats.iter();
+        Vec::from_iter(seats.filter_map(|(server, seat)| Some((*server, seat.full_link_mbit_s?))))
+    };
+    assert_eq!(full_links(&mut sim), []);
+    copy(&mut sim, 200, 16 * 1024);
+    let (during, leader) = (full_links(&mut sim), sim.leader(RING));
+    assert!(matches!(during[..], [(server, 40..=55)] if server == leader), "{during:?}");
+    sim.run_for(Duration::from_secs(3));
+    assert_eq!(full_links(&mut sim), []);
+}
+
+#[test]
+fn small_bursts_on_a_narrow_link_depose_no_leader() {
+    let mut sim = behind_links(1, 40);
+    copy(&mut sim, 200, 16 * 1024);
+    let save = Ask::Save(sim.file("a"), vec![1; 16 * 1024].into(), Condition::Always);
+    for _ in 0..15 {
+        (0..8).for_each(|_| _ = sim.ask(1, save.clone()));
+        sim.run_for(Duration::from_millis(400));
+    }
+    assert_eq!(sim.rare.get(&RareEvent::DeposedLeader), None);
+}
+
+/// Each of these saves takes the leader's link for 47 ms, so all of them take 9.4 s at best.
+#[test]
+fn a_copy_of_the_largest_inline_saves_fills_a_narrow_link_and_deposes_no_leader() {
+    let mut sim = behind_links(2, 70);
+    let began = sim.now();
+    copy(&mut sim, 200, INLINE_BYTES as usize);
+    assert_eq!(sim.rare.get(&RareEvent::DeposedLeader), None);
+    assert!(sim.now() - began < Duration::from_secs(14), "{:?}", sim.now() - began);
 }

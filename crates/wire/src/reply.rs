@@ -76,7 +76,7 @@ pub enum Declined {
     /// To an offer: the sender has room for the update.
     #[error("has not been sent the update")]
     Lacking,
-    /// From a witness, which has kept the update: the leader has told the members that it has a backlog.
+    /// From the leader or a witness, which has kept the update: the leader has a backlog, by its own word.
     #[error("says that the leader is busy")]
     LeaderIsBusy,
 }

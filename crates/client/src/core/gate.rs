@@ -1,7 +1,7 @@
 //! How many updates a client has open with one ring. The rest wait here, and users take turns.
 //!
-//! The backlog of a bulk copy then stands here, where it costs nothing. The gate holds back only when f members confirm
-//! that the leader is busy, or a lying leader could throttle its clients where no member can see it.
+//! The backlog of a bulk copy then stands here, where it costs nothing. The gate holds back only when f+1 members say
+//! that the leader is busy. Otherwise liars could throttle clients where no honest member can see it.
 
 use std::time::Duration;
 

@@ -370,11 +370,11 @@ impl Ring {
         self.committee().leader(self.view).server
     }
 
-    /// If the leader lies, one of any f other members is honest.
+    /// It takes f+1 members, of which the leader is usually one. With fewer, liars could hold back our updates.
     pub fn leader_is_known_to_be_busy(&self, now: Instant) -> bool {
-        let others = self.committee().servers().filter(|member| *member != self.leader());
-        let confirming = others.filter(|member| self.say_leader_is_busy.contains(now, *member)).count();
-        confirming >= self.committee().faults().max(1)
+        let members = self.committee().servers();
+        members.filter(|member| self.say_leader_is_busy.contains(now, *member)).count()
+            > self.committee().faults()
     }
 
     fn lead(&mut self, view: View, directory: &Directory, site: SiteId) {

@@ -285,7 +285,11 @@ impl Update {
         } else if !self.told.contains(&from) {
             // Any server can send us words, and any number of those outside the ring may lie.
         } else if is_busy {
-            turn.knowledge.ring(self.ring).busy.ban(turn.now.instant, from, BUSY_FOR);
+            let (now, ring) = (turn.now.instant, turn.knowledge.ring(self.ring));
+            ring.busy.ban(now, from, BUSY_FOR);
+            if from == ring.leader() {
+                ring.say_leader_is_busy.ban(now, from, CONFIRMED_FOR);
+            }
         } else if is_news {
             self.tell_another(turn);
         }

@@ -242,18 +242,26 @@ fn busy_is_retried_and_does_not_stop_the_clock() {
 }
 
 #[test]
-fn only_other_members_word_that_the_leader_is_busy_stops_a_save_from_spreading() {
-    for (speaker, further_members) in [(LEADER, 2), (ServerId(10), 1)] {
+fn it_takes_f_plus_one_members_word_that_the_leader_is_busy_to_stop_a_save_from_spreading() {
+    let [leader, witness] = [LEADER, ServerId(10)].map(|member| (member, Declined::LeaderIsBusy));
+    for (replies, further_members) in [
+        (vec![leader.clone()], 2),
+        (vec![witness.clone()], 2),
+        (vec![leader, witness.clone()], 1),
+        (vec![(LEADER, Declined::Busy), witness], 1),
+    ] {
         let ring = Ring::new();
         let mut stage = Stage::new(&ring, HOME, owner());
         let (prepared, mut given_to) = (stage.save(&ring), Vec::new());
         stage.sent();
         for _ in 0..50 {
-            stage.reply(speaker, Reply::Declined(Declined::LeaderIsBusy));
+            for (member, word) in &replies {
+                stage.reply(*member, Reply::Declined(word.clone()));
+            }
             stage.pass(Duration::from_millis(100));
             given_to.extend(stage.told(&prepared).submits);
         }
-        assert_eq!(given_to.len(), further_members, "{given_to:?}");
+        assert_eq!(given_to.len(), further_members, "{replies:?}: {given_to:?}");
     }
 }
 

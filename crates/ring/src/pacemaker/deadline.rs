@@ -63,6 +63,9 @@ const LONG_SILENCE: Duration = Duration::from_secs(3);
 /// and as many overdue requests.
 const RELAYS_PER_SECOND: u64 = 5;
 
+/// How often a member names its waiting requests again, while one is overdue with no excuse.
+const REMINDERS_PER_SECOND: u64 = 2;
+
 /// The waiting requests, and what it takes to tell whether a leader must still take a request.
 pub(crate) struct Requests<'a> {
     pub pool: &'a Pool,
@@ -86,6 +89,7 @@ pub(super) struct Clocks {
     best_effort: VecDeque<(Instant, RequestKey)>,
     samples: RateLimit<0>,
     overdue_relays: RateLimit<0>,
+    reminders: RateLimit<0>,
     /// The leader did not propose in time the last request that we were the witness of.
     neglected_last: bool,
     hiccup_grace: Grace,
@@ -110,6 +114,7 @@ impl Clocks {
             best_effort: VecDeque::new(),
             samples: RateLimit::default(),
             overdue_relays: RateLimit::default(),
+            reminders: RateLimit::default(),
             neglected_last: false,
             hiccup_grace: Grace::new(now, HICCUP_GRACE.0, HICCUP_GRACE.1),
             backlog_grace: Grace::new(now, BACKLOG_GRACE.0, BACKLOG_GRACE.1),
@@ -333,9 +338,22 @@ impl Pacemaker {
             self.excuse_overdue(ctx);
         }
         let overdue_by = now.since(self.oldest_deadline(ctx, requests, Class::BestEffort).unwrap_or(now));
+        if !overdue_by.is_zero() && !self.leader_is_busy() {
+            self.remind_leader(ctx, requests.pool);
+        }
         let behind_by = if self.leader_is_busy() { Duration::MAX } else { overdue_by };
         self.clocks.backlog_grace.spend(now, if is_excused { Duration::ZERO } else { behind_by });
         !behind_by.is_zero() && self.clocks.backlog_grace.left().is_zero()
+    }
+
+    /// The leader may have been busy when these requests were first named, and so have asked for none. Their client may
+    /// never retry, since a client that wants the leader deposed need not.
+    fn remind_leader(&mut self, ctx: &mut Ctx, pool: &Pool) {
+        if self.clocks.reminders.is_open(ctx.now) {
+            self.clocks.reminders.spend(ctx.now, 1, REMINDERS_PER_SECOND);
+            let timed = self.clocks.best_effort.iter().map(|(_, request)| *request);
+            ctx.effects.extend(timed.filter(|request| pool.get(request).is_some()).map(Effect::NameAgain));
+        }
     }
 
     /// Stops the clocks of the overdue requests that are not guaranteed. Their clients will offer them again.

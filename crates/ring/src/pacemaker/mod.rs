@@ -91,6 +91,8 @@ pub(crate) enum Effect {
     Forget(RequestKey),
     /// The leader is excused for being late with this request. Forward it again when its client next retries.
     StopTiming(RequestKey),
+    /// Tell the leader once more that we hold this request.
+    NameAgain(RequestKey),
     /// We have given up the lead of our own will, so the next leader should get our waiting requests early.
     HandOverRequests,
     /// A rare path was taken, which the log and the metrics should show.

@@ -44,6 +44,8 @@ pub(crate) struct Pacer {
     /// The periods before the current one, oldest first.
     recent: VecDeque<Period>,
     last_full: Option<Full>,
+    /// When TCP last showed a queue, whether or not the rate was in use.
+    last_queued: Option<Instant>,
     /// The highest rate that was delivered. Other traffic can keep a queue standing whatever the pacer does, so the
     /// rate does not fall below half of this.
     best: f64,
@@ -84,6 +86,7 @@ impl Default for Pacer {
             current: Period::default(),
             recent: VecDeque::new(),
             last_full: None,
+            last_queued: None,
             best: 0.0,
         }
     }
@@ -102,9 +105,12 @@ impl Pacer {
             self.end_period(now, feedback.delivered_bytes);
         }
         self.current.proposed_bytes += bytes as f64;
-        self.current.weighted_queueing += bytes as f64 * feedback.queueing.as_secs_f64();
+        // One large save makes a block that is longer than a burst. Such a block queues behind itself even on a free link.
+        let time_to_send = Duration::from_secs_f64(bytes as f64 / self.rate);
+        let queueing = feedback.queueing.saturating_sub(time_to_send.saturating_sub(BURST));
+        self.current.weighted_queueing += bytes as f64 * queueing.as_secs_f64();
         let idle_since = self.free_at.max(Instant(now.0.saturating_sub(BURST)));
-        self.free_at = idle_since + Duration::from_secs_f64(bytes as f64 / self.rate);
+        self.free_at = idle_since + time_to_send;
         self.free_at
     }
 
@@ -113,10 +119,12 @@ impl Pacer {
         self.last_full.filter(|full| now.since(full.until) < LIMITING_FOR).map(|full| full.capacity)
     }
 
-    /// This server has lost the lead of a ring. If its link was full, the link may have become slower for good.
+    /// This server has lost the lead of a ring. If its link had a queue, the link may have become slower for good. It
+    /// may now be so slow that half of the rate is never in use, and then nothing else would lower the rate.
     pub fn on_deposed(&mut self, now: Instant) {
-        if self.limit(now).is_some() {
+        if self.last_queued.is_some_and(|at| now.since(at) < LIMITING_FOR) {
             self.best /= 2.0;
+            self.rate = self.rate.min(self.best.max(FIRST_RATE));
         }
     }
 
@@ -130,11 +138,14 @@ impl Pacer {
         let proposed = self.recent.iter().map(|period| period.proposed_bytes).sum::<f64>() / seconds;
         let delivered = (delivered_bytes - oldest.delivered_bytes) as f64 / seconds;
         let queueing = Duration::from_secs_f64(ended.weighted_queueing / ended.proposed_bytes.max(1.0));
+        if queueing > FULL_AT {
+            self.last_queued = Some(now);
+        }
         if proposed < self.rate / 2.0 {
             return;
         }
         self.best = self.best.max(delivered.min(proposed));
-        if queueing > FULL_AT {
+        if self.last_queued == Some(now) {
             self.drain(now, delivered, queueing);
         } else {
             self.grow(now.since(ended.began));
@@ -201,6 +212,21 @@ mod tests {
     #[test]
     fn other_traffic_that_keeps_a_queue_standing_does_not_starve_proposals() {
         assert!(behind_a_link(60e6, Duration::from_millis(40)).0 > 0.45 * 60e6);
+    }
+
+    #[test]
+    fn a_server_that_keeps_losing_the_lead_finds_a_link_that_has_become_far_slower() {
+        let mut pacer = Pacer { rate: 100e6, best: 100e6, ..Pacer::default() };
+        // The rings' windows let through only what the link delivers, which is 10 MB a second.
+        for block in 1..=400 {
+            let now = Instant(Duration::from_millis(block * 10));
+            let feedback = Feedback { queueing: Duration::from_millis(50), delivered_bytes: block * 100_000 };
+            pacer.on_proposed(now, 100_000, feedback);
+            if block % 100 == 50 {
+                pacer.on_deposed(now);
+            }
+        }
+        assert!(pacer.rate < 10e6, "{}", pacer.rate);
     }
 
     #[test]

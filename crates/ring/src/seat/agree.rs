@@ -151,6 +151,7 @@ impl Seat {
                 Effect::Relay(request) => self.relay(step, request),
                 Effect::Forget(request) => self.pool.remove(&request),
                 Effect::StopTiming(request) => self.pool.mark_not_forwarded(&request),
+                Effect::NameAgain(request) => self.pool.unannounced.push(request),
                 Effect::HandOverRequests => self.send_ahead(step),
                 Effect::Rare(what) => step.rare(self.ring(), what),
             }

@@ -75,7 +75,8 @@ impl Seat {
             self.pacemaker.on_forwarded(step.instant(), request, Class::Guaranteed);
             return false;
         }
-        let (account, class) = (pending.account, self.class_to_forward(step, &pending.account));
+        let (account, class) =
+            (pending.account, self.class_to_forward(step, &pending.account, pending.weight));
         match class {
             Class::Guaranteed => {
                 self.pool.guarantee(request, self.me);
@@ -91,12 +92,16 @@ impl Seat {
         true
     }
 
+    /// A request must fit in our share whole, unless it is alone there. Otherwise the members could together guarantee
+    /// more large saves than a narrow link carries in time.
+    ///
     /// The administrators' requests need no room in our share, since a leader can keep the share full of its own.
-    pub(super) fn class_to_forward(&self, step: &Step, account: &Account) -> Class {
-        let share = || self.pacemaker.guaranteed_share(&self.pacemaker_ctx(step));
-        if self.pool.may_guarantee_to(account)
-            && (*account == Account::Administrators || self.pool.weight_guaranteed_by(self.me) < share())
-        {
+    pub(super) fn class_to_forward(&self, step: &Step, account: &Account, weight: usize) -> Class {
+        let fits_in_share = || {
+            let used = self.pool.weight_guaranteed_by(self.me);
+            used == 0 || used + weight <= self.pacemaker.guaranteed_share(&self.pacemaker_ctx(step))
+        };
+        if self.pool.may_guarantee_to(account) && (*account == Account::Administrators || fits_in_share()) {
             Class::Guaranteed
         } else {
             Class::BestEffort
@@ -110,6 +115,7 @@ impl Seat {
     }
 
     /// A busy leader asks for nothing. The client's own copy is probably waiting to be read, and the client retries.
+    /// If the client does not, the member names the request again once we are no longer busy.
     pub(super) fn on_holding(&mut self, step: &mut Step, from: ServerId, mut requests: Vec<RequestKey>) {
         if self.pbft.leader() != self.me || self.is_busy(step.instant()) {
             return;

@@ -8,6 +8,7 @@ use keel_machine::admission::KnownUser;
 use keel_proof::catalog::USERS;
 use keel_proof::limits::{CLOCK_TOLERANCE, REQUEST_LIFETIME};
 use keel_proof::{Entry, Hash, Invalid, Op, PublicKey, Request, RequestKey, Right, ServerId};
+use keel_rules::{ENTRY_WEIGHT, weight};
 use keel_wire::reply::{Declined, Reply};
 use keel_wire::ring::{Asker, Intent, Update};
 
@@ -36,7 +37,7 @@ impl Seat {
         };
         if is_open {
             let refusal = self.take_in(step, request, update, Source::Client(intent)).err();
-            if let Some(declined) = refusal.or(self.word_of_backlog()) {
+            if let Some(declined) = refusal.or(self.word_of_backlog(step)) {
                 step.reply(link, asker.tag, Reply::Declined(declined));
             }
         }
@@ -55,23 +56,23 @@ impl Seat {
             return;
         }
         let declined = if self.pool.get(&request).is_none() {
-            let has_room =
-                self.has_room(step, &self.pool.account_of_author(author), Source::Client(Intent::Order));
+            let account = self.pool.account_of_author(author);
+            let has_room = self.has_room(step, &account, ENTRY_WEIGHT, Source::Client(Intent::Order));
             Some(if has_room { Declined::Lacking } else { Declined::Busy })
         } else {
             if self.pbft.leader() != self.me {
                 self.forward_and_relay(step, request);
             }
-            self.word_of_backlog()
+            self.word_of_backlog(step)
         };
         if let Some(declined) = declined {
             step.reply(link, asker.tag, Reply::Declined(declined));
         }
     }
 
-    /// For a client whose request we hold. A client takes only the other members' word that the leader is busy.
-    fn word_of_backlog(&self) -> Option<Declined> {
-        self.pacemaker.leader_is_busy().then_some(Declined::LeaderIsBusy)
+    /// For a client whose request we hold. A client believes that the leader is busy only if f+1 members say so.
+    fn word_of_backlog(&self, step: &Step) -> Option<Declined> {
+        (self.is_busy(step.instant()) || self.pacemaker.leader_is_busy()).then_some(Declined::LeaderIsBusy)
     }
 
     pub fn on_await(&mut self, step: &mut Step, link: Link, asker: Asker, request: RequestKey, early: bool) {
@@ -139,7 +140,7 @@ impl Seat {
         self.check_update(step, &update)
             .map_err(|why| Declined::Invalid(self.pbft.committee().epoch, why.to_string()))?;
         let account = self.account_of(step, &update.entry);
-        if !self.has_room(step, &account, source) {
+        if !self.has_room(step, &account, weight(&update.entry), source) {
             return Err(Declined::Busy);
         }
         // If our disk is nearly full, refuse content from clients, but time the leader on what another member relays.
@@ -162,9 +163,9 @@ impl Seat {
         Ok(())
     }
 
-    fn has_room(&self, step: &Step, account: &Account, source: Source) -> bool {
+    fn has_room(&self, step: &Step, account: &Account, weight: usize, source: Source) -> bool {
         let class = match source {
-            _ if self.pbft.leader() != self.me => self.class_to_forward(step, account),
+            _ if self.pbft.leader() != self.me => self.class_to_forward(step, account, weight),
             Source::Client(_) => Class::BestEffort,
             Source::Member(class) => class,
         };

@@ -144,13 +144,20 @@ impl Seat {
                 self.draft_block(step);
             }
         }
-        if let Some(lead) = &mut self.lead
-            && self.pool.any_queued()
-            && (lead.window.room() == 0
-                || lead.backlog_since.is_some_and(|since| step.instant().since(since) > STANDING_BACKLOG))
+        if self.is_overloaded(step)
+            && let Some(lead) = &mut self.lead
         {
             lead.busy_until = step.instant() + BUSY_FOR;
         }
+    }
+
+    /// A queue that waits only for the pacer counts once we are working hard. Members depose a leader that says "busy"
+    /// without hard work, and on a narrow link a client could make a queue stand with a few saves now and then.
+    fn is_overloaded(&self, step: &Step) -> bool {
+        let Some(lead) = self.lead.as_ref().filter(|_| self.pool.any_queued()) else { return false };
+        let now = step.instant();
+        let queue_stands = lead.backlog_since.is_some_and(|since| now.since(since) > STANDING_BACKLOG);
+        lead.window.room() == 0 || queue_stands && step.throughput.is_working_hard(now, self.me)
     }
 
     fn draft_block(&mut self, step: &mut Step) {
@@ -160,20 +167,14 @@ impl Seat {
         let bytes = step.pacer.block_bytes(step.pace.block_spacing()) / followers;
         let (updates, weight) =
             self.take_updates(Weights { all: lead.window.room(), heavy: lead.heavy_window.room(), bytes });
-        let (now, faults) = (step.instant(), self.pbft.committee().faults());
-        let tcp = &step.context.tcp_feedback;
-        let feedback = Feedback {
-            queueing: tcp.queueing(self.others(), faults),
-            delivered_bytes: tcp.delivered_bytes(),
-        };
-        let paced = step.pacer.on_proposed(now, weight.bytes * followers, feedback);
+        let now = step.instant();
         let spacing = if self.pool.any_queued() { LEAST_BLOCK_SPACING } else { step.pace.block_spacing() };
         if let Some(lead) = &mut self.lead {
             if !updates.is_empty() || lead.next_heartbeat <= now {
                 lead.last_needed = parent.height.next();
             }
             lead.last_proposal = Some(now);
-            lead.next_block = paced.max(now + spacing);
+            lead.next_block = now + spacing;
             lead.next_heartbeat = now + until_heartbeat(time);
             lead.backlog_since = self.pool.any_queued().then(|| lead.backlog_since.unwrap_or(now));
         }
@@ -223,13 +224,27 @@ impl Seat {
         self.requeue(&left_over);
         let tip = Tip::from(&parcel.block.head);
         self.broadcast(step, ToMember::Propose { view, parcel: parcel.clone() });
+        let paced = self.charge_pacer(step, &parcel);
         if let Some(lead) = &mut self.lead {
             lead.tip = tip;
+            lead.next_block = lead.next_block.max(paced);
             lead.window.on_proposed(step.instant(), tip.height, drafted.weight.all);
             lead.heavy_window.on_proposed(step.instant(), tip.height, drafted.weight.heavy);
         }
         self.pbft.note_proposal(tip);
         self.hold(step, tip.hash, parcel, executed, false);
+    }
+
+    /// Returns when the pacer allows our next block. The pacer is charged for what is sent, which leaves out the
+    /// content of refused saves. Otherwise anyone could use up its rate, and make the rate grow past the link's.
+    fn charge_pacer(&self, step: &mut Step, parcel: &Parcel) -> Instant {
+        let tcp = &step.context.tcp_feedback;
+        let feedback = Feedback {
+            queueing: tcp.queueing(self.others(), self.pbft.committee().faults()),
+            delivered_bytes: tcp.delivered_bytes(),
+        };
+        let bytes = borsh::object_length(parcel).unwrap_or_default() * self.others().count();
+        step.pacer.on_proposed(step.instant(), bytes, feedback)
     }
 
     /// A member that does not lead has no queue. It gives its whole pool to the next leader.

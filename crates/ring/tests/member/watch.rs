@@ -12,6 +12,7 @@ use keel_proof::limits::INLINE_BYTES;
 use keel_proof::{Blob, Certificate, Claim, Command, Condition, Entry, Epoch, Hash, Head, Height, Metadata};
 use keel_proof::{Key, Op, Order, Receipt, ServerId, SiteId, VersionNumber, View};
 use keel_wire::Message;
+use keel_wire::reply::{Declined, Reply};
 use keel_wire::ring::{Echo, Intent, Progress, Standing, ToMember, ToRing, Update};
 
 use crate::peers::{RING, futile, key};
@@ -441,6 +442,20 @@ fn a_guaranteed_request_needs_no_room_in_flight() {
         proposes_if_forwarded(&mut stage, &entry, guaranteed)
     });
     assert_eq!(proposed, [false, true]);
+}
+
+/// A client counts the leader among the f+1 members whose word it needs.
+#[test]
+fn a_busy_leader_tells_the_client_whose_request_it_keeps() {
+    let mut stage = leading_with_a_full_window();
+    stage.run_for(MOMENT);
+    stage.actions.clear();
+    let entry = request(&mut stage);
+    stage.submit(entry);
+    assert!(stage.actions.iter().any(|action| matches!(
+        action,
+        Action::Send(_, Message::Reply(_, Reply::Declined(Declined::LeaderIsBusy)))
+    )));
 }
 
 #[test]
