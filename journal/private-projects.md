@@ -75,8 +75,8 @@ A second person read the finished code against the promises, and used it from th
 
 For lost entries we also considered letting a profile drop its keyring and accept an older one. That is less code, but another ring of a split project may hold versions under the lost key, which would then be gone for good.
 
-One run of 100 s put it under faults, on a split project. Three writers saved, two owners shared and unshared, and a third client created projects, while clients and up to two servers at a time were killed or paused.
-All 351 confirmed saves read back right for two owners and through the recovery key. Each of 11 creations that were killed was finished by running it again.
+Two runs of 100 s, before and after these changes, put it under faults, on a split project. Three writers saved, two owners shared and unshared, and a third client created projects, while clients and up to two servers at a time were killed or paused.
+All 351 and 465 confirmed saves read back right, for two owners and through the recovery key. Each of the 25 creations that were killed was finished by running it again.
 
 ## What it costs
 
