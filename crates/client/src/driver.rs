@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use keel_machine::{Instant, Now};
 use keel_net::{Dialled, Endpoint, LinkError, LinkEvent};
-use keel_proof::ServerId;
+use keel_proof::{Key, ServerId};
 use keel_wire::{Lane, Message, Tag};
 use tokio::runtime::Handle;
 use tokio::sync::{Notify, oneshot, watch};
@@ -83,6 +83,12 @@ impl Driver {
         let result = receiver.await.expect("the core finishes whatever it starts");
         std::mem::forget(abandon);
         result
+    }
+
+    /// Begins to dial the member that a save of this key would go to.
+    pub fn dial_leader(self: &Arc<Self>, key: &Key) {
+        let leader = self.knowledge(|knowledge| knowledge.ring_of(key).map(|it| knowledge.ring(it).leader()));
+        leader.ok().and_then(|leader| self.link(leader, Lane::Batches)).inspect(|link| link.warm());
     }
 
     /// Dials these servers now, and waits until each has answered or failed once.

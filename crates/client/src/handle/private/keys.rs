@@ -67,6 +67,8 @@ impl User {
         if !cached.is_confirmed(began, LEASE) {
             let _reading = cached.reading.lock().await;
             if !cached.is_confirmed(began, LEASE) {
+                // The handshake then passes while the lease is fetched.
+                self.client.driver().dial_leader(&Key::new(project, ""));
                 Box::pin(self.renew_lease(project)).await?;
             }
         } else if !cached.is_confirmed(began, RENEWAL_AGE)
