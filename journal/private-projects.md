@@ -93,7 +93,10 @@ Each figure is the private median over the public one. A small file has 4 KiB. T
 | large save | 1.172, 1.026, 1.056 | 60 MB in 1.0 s | 1.018, 1.047, 1.021 | 200 MB in 0.66 s |
 | large read | 0.971, 1.021, 1.092 | 60 MB in 0.11 s | 1.031, 1.203, 1.060 | 200 MB in 0.29 s |
 
-A large file therefore moves at 83% of the public rate or more. A new `keel cp` pays 1 to 3 ms for its lease. A read from the nearest server pays 18 to 43 µs.
+A large file therefore moves at 83% of the public rate or more. A read from the nearest server pays 18 to 43 µs.
+
+In those runs a new `keel cp` paid 1 to 3 ms for its lease, since it dialled the leader only afterwards. It now dials while it waits. On loopback, in four runs of 400 commands a side,
+that took the ratio from 1.142–1.155 to 1.065–1.083, or from about 2.5 ms to 1.2 ms on top of 17 ms. That still misses 5%.
 
 **A wrong guess.** We blamed those microseconds on the larger proof, since an envelope makes the map's leaves fuller. With a label of the same size on the public files,
 the proofs were equal and the gap stayed. Opening an envelope and 4 KiB takes 1.5 µs in a loop, but took 14 µs inside a real read on a busy machine, where the thread has just woken.
