@@ -50,6 +50,8 @@ pub(super) struct RingHistory {
     pub resting: BTreeMap<SiteId, Time>,
     /// A move of several seats failed. The next moves one seat, so that a failure names its server.
     pub moves_singly: bool,
+    /// Each gives the ring's later moves longer to copy it.
+    pub expired_moves: u8,
 }
 
 #[derive(Clone, Copy, Debug, Default, BorshSerialize, BorshDeserialize)]
@@ -215,6 +217,7 @@ impl Balancer {
             return Status::Open;
         }
         history.moves_singly = true;
+        history.expired_moves = history.expired_moves.saturating_add(1);
         // The joiner may not be to blame if the ring itself is in trouble, or if nobody hands out the mandate.
         if let [joiner] = joiners[..]
             && agreed.load(committee).is_some()

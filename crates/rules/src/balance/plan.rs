@@ -11,7 +11,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use keel_proof::balance::{Change, Decision, Limits, Reason, Status};
-use keel_proof::{Committee, RingId, Seating, Server, ServerId, SiteId, Sitter, Split};
+use keel_proof::{Committee, Member, RingId, Seating, Server, ServerId, SiteId, Sitter, Split};
 
 use super::agreed::Agreed;
 use super::balancer::{Balancer, Situation};
@@ -34,8 +34,11 @@ const SPARE_BYTES: u64 = 256 << 20;
 /// A split expires after this many periods. A ring that still sheds the other half of its last split cannot obey, and
 /// must not be kept from moving meanwhile.
 const SPLIT_PERIODS: u32 = 5;
-/// A move expires after this many periods, plus the time to copy the ring at [`SLOWEST_COPY`] bytes a second.
+/// A move expires after this many periods, plus the time to copy the ring at [`FIRST_COPY`] bytes a second.
 const MOVE_PERIODS: u32 = 30;
+/// A lying joiner can hold up a move until it expires, and only expiry tells a slow joiner from a liar. So the rate
+/// that is expected starts high, and halves with each move of the ring that expires, down to [`SLOWEST_COPY`].
+const FIRST_COPY: u64 = 16_000_000;
 const SLOWEST_COPY: u64 = 1_000_000;
 
 pub(super) struct Plan<'a> {
@@ -85,8 +88,10 @@ impl<'a> Plan<'a> {
                 continue;
             }
             let planned = self.seats.insert(ring, sitters_of(committee)).expect("every ring has seats");
-            for leaver in dead.iter().take(self.most_leavers(ring)) {
-                if let Some(joiner) = self.replacement(ring, leaver.site) {
+            for leaver in dead {
+                if self.joiners(ring).count() < self.most_leavers(ring)
+                    && let Some(joiner) = self.replacement(ring, leaver.site)
+                {
                     self.reseat(ring, leaver.server, joiner, Reason::DeadServer);
                 }
             }
@@ -165,10 +170,9 @@ impl<'a> Plan<'a> {
                 continue;
             };
             let could_take_a_half = |server: &Server| {
-                committee
-                    .members
-                    .iter()
-                    .any(|member| member.site == server.site && member.server != server.id)
+                let is_neighbour = |member: &Member| member.site == server.site && member.server != server.id;
+                committee.members.iter().any(is_neighbour)
+                    && !self.situation.policy.except.contains(&server.id)
             };
             if self.is_settled(ring)
                 && history.splits.is_over(self.situation.now)
@@ -272,6 +276,7 @@ impl<'a> Plan<'a> {
     fn decision(&self, ring: RingId, reason: Reason) -> Decision {
         let (committee, load, time) =
             (self.committees[&ring], self.history.rings[&ring].load(), self.situation.now);
+        let copy_rate = (FIRST_COPY >> self.history.rings[&ring].expired_moves.min(63)).max(SLOWEST_COPY);
         let after = |periods: u32| time + self.limits.period() * periods;
         let change = match reason {
             Reason::TooBusy | Reason::TooLarge => Change::Split(Split {
@@ -284,7 +289,7 @@ impl<'a> Plan<'a> {
                 ring,
                 from: committee.servers().collect(),
                 to: self.seats[&ring].clone(),
-                expires: after(MOVE_PERIODS) + Duration::from_secs(load.bytes / SLOWEST_COPY),
+                expires: after(MOVE_PERIODS) + Duration::from_secs(load.bytes / copy_rate),
             }),
         };
         Decision { change, reason, load, time, status: Status::Open }

@@ -29,6 +29,7 @@ struct Model {
     now: Time,
     committees: BTreeMap<RingId, Committee>,
     rates: BTreeMap<RingId, u32>,
+    sizes: BTreeMap<RingId, u64>,
     /// The members of the catalog that lie in their reports.
     liars: BTreeSet<ServerId>,
     dead: BTreeSet<ServerId>,
@@ -83,6 +84,7 @@ impl Model {
             balancer: Balancer::default(),
             now: Time(1 << 50),
             rates: BTreeMap::new(),
+            sizes: BTreeMap::new(),
             dead: BTreeSet::new(),
             cut_off_from_one: BTreeSet::new(),
             censored: BTreeSet::new(),
@@ -143,8 +145,9 @@ impl Model {
         let (noise, story) = (975 + self.draw(50), self.now.0 / 10_000_000 % 3);
         let is_liar = self.liars.contains(&member);
         let measure = |(id, committee): (&RingId, &Committee)| {
+            let bytes = self.sizes.get(id).copied().unwrap_or(0);
             let load = match story {
-                _ if !is_liar => Load { updates_per_s: self.rate_now(*id) * noise / 1000, bytes: 0 },
+                _ if !is_liar => Load { updates_per_s: self.rate_now(*id) * noise / 1000, bytes },
                 0 => Load::default(),
                 1 => Load { updates_per_s: u32::MAX, bytes: u64::MAX },
                 _ => Load { updates_per_s: 1500 * u32::from(committee.member(member).is_ok()), bytes: 0 },
@@ -231,6 +234,27 @@ impl Model {
         rings.filter_map(|committee| self.rates.get(&committee.ring)).sum()
     }
 
+    /// In updates a second. They count twice for a ring's leader, and an idle seat counts as 20.
+    fn work_of_seats(&self, server: ServerId) -> Vec<u32> {
+        let work = |it: &Committee| {
+            20 + self.rates.get(&it.ring).unwrap_or(&0) * if it.members[0].server == server { 2 } else { 1 }
+        };
+        self.committees.values().filter(|committee| committee.member(server).is_ok()).map(work).collect()
+    }
+
+    /// A seat that would close a wide gap between two servers of a site, as rule B5 defines that. The margins of a
+    /// tenth allow for the noise in the reports.
+    fn missed_move(&self) -> Option<(ServerId, ServerId, u32)> {
+        let servers = || self.directory.servers.values();
+        let pairs = servers().flat_map(|a| servers().filter(|b| a.site == b.site).map(|b| (a.id, b.id)));
+        pairs.into_iter().find_map(|(busier, other)| {
+            let [high, low] = [busier, other].map(|server| self.work_of_seats(server).iter().sum::<u32>());
+            let gap = high.checked_sub(low).filter(|gap| *gap * 10 >= (high / 8).max(500) * 11)?;
+            let helpful = gap / 8 * 11 / 10..=gap / 4 * 3 * 9 / 10;
+            Some((busier, other, self.work_of_seats(busier).into_iter().find(|it| helpful.contains(it))?))
+        })
+    }
+
     fn seats_of(&self, server: ServerId) -> usize {
         self.committees.values().filter(|committee| committee.member(server).is_ok()).count()
     }
@@ -256,7 +280,9 @@ fn uneven_load_is_evened_out_and_then_nothing_moves() {
                 model.rates.insert(ring, rate);
             }
         }
+        assert_ne!(model.missed_move(), None, "seed {seed} is even from the start");
         model.run(30);
+        assert_eq!(model.missed_move(), None, "seed {seed}");
         // Site 3 has a seat in every ring with f = 2. A ring's updates count twice for its leader.
         let work = [3, 11, 19, 27].map(ServerId).map(|server| {
             let led = model.committees.values().filter(|committee| committee.members[0].server == server);
@@ -358,6 +384,59 @@ fn a_server_that_refuses_its_seats_is_offered_ever_fewer_and_holds_up_no_other()
     model.run(240);
     assert!(model.offers_to(liar) <= 14, "{}", model.offers_to(liar));
     assert!(model.updates_at(ServerId(3)) <= 7500 && model.updates_at(ServerId(4)) <= 6000);
+}
+
+#[test]
+fn a_joiner_holds_up_the_repair_of_a_terabyte_for_under_a_day_and_later_joiners_get_longer() {
+    let mut model = Model::new(3, 0);
+    let ring = model.ring_at(3);
+    model.liars.clear();
+    model.sizes.insert(ring, 1_000_000_000_000);
+    model.dead.insert(model.committees[&ring].members[0].server);
+    model.unwilling = model.directory.servers.keys().copied().collect();
+    // Only this ring is left, so that no other repair takes its joiners.
+    model.committees.retain(|id, _| [RingId::CATALOG, ring].contains(id));
+    let hours = [(); 6].map(|()| {
+        while model.open.get(&ring).is_none_or(|it| it.reason != Reason::DeadServer) {
+            model.run(1);
+        }
+        let Some(Decision { change: Change::Seat(seating), time, .. }) = model.open.get(&ring).cloned()
+        else {
+            panic!("not a move")
+        };
+        model.now = seating.expires;
+        model.run(1);
+        seating.expires.since(time).as_secs() / 3600
+    });
+    assert_eq!(hours, [17, 34, 69, 138, 277, 277]);
+}
+
+#[test]
+fn a_dead_member_that_nobody_can_replace_does_not_hold_up_the_replacement_of_another() {
+    let mut model = Model::new(2, 0);
+    let ring = model.directory.rings_for(SiteId(3), 2)[1];
+    let [first, second] = [0, 1].map(|place| model.committees[&ring].members[place].server);
+    let spare = ServerId(second.0 % SITES);
+    model.policy.except = model.directory.servers.keys().copied().filter(|it| *it != spare).collect();
+    model.committees.retain(|id, _| [RingId::CATALOG, ring].contains(id));
+    // One failure makes the ring move one seat at a time.
+    (model.dead, model.unwilling) = ([first, second].into(), [spare].into());
+    while !model.open.contains_key(&ring) {
+        model.run(1);
+    }
+    model.run(6);
+    model.unwilling.clear();
+    model.run(240);
+    assert!(model.committees[&ring].member(spare).is_ok());
+}
+
+#[test]
+fn no_ring_splits_if_every_server_that_could_take_a_half_is_excepted() {
+    let mut model = Model::new(2, 0);
+    model.policy.except = (SITES..2 * SITES).map(ServerId).collect();
+    model.rates.insert(model.ring_at(3), 5000);
+    model.run(5);
+    assert_eq!(model.decided, []);
 }
 
 #[test]
