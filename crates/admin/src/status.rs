@@ -136,6 +136,10 @@ impl Status {
                 Severity::Degraded,
                 "balancing has stopped, since the administrators have changed; run `keel admin balance set`",
             ),
+            Some(_) if policy.is_due_for_renewal(&operator.user().client().catalog_successions()) => (
+                Severity::Degraded,
+                "the catalog has changed so often that balancing will stop; run `keel admin balance set`",
+            ),
             Some(_) if policy.paused => {
                 (Severity::Fine, "balancing is paused; `keel admin balance resume` goes on")
             }

@@ -7,14 +7,19 @@ use std::time::Duration;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::catalog::{Record, decision_key};
+use crate::limits::ENTRY_BYTES;
 use crate::{
     Answer, Blob, Certificate, Command, Committee, Epoch, Found, Invalid, Query, RingId, Seating, ServerId,
     Split,
 };
-use crate::{Lineage, Proof, Succession, Time, Verified, Verifier, encode};
+use crate::{Lineage, Mandate, Order, Proof, Succession, Time, Verified, Verifier, encode};
 
 /// The most rings in one [`Observation`], which must fit in a request.
 pub const OBSERVED_RINGS: usize = 1024;
+
+/// The most that a mandate with a decision may take. A split's mandate must fit in the request that announces the
+/// split, beside a certificate and two committees.
+const MANDATE_BYTES: usize = ENTRY_BYTES / 4 * 3;
 
 /// The administrators' standing order, under which the catalog splits rings and moves seats.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -168,6 +173,12 @@ impl Policy {
             .iter()
             .find_map(|(_, record)| if let Record::Policy(policy) = record { Some(policy) } else { None })
     }
+
+    /// Whether the catalog's epochs since this policy fill half of a mandate. Signing the policy again drops them.
+    pub fn is_due_for_renewal(&self, catalog: &[Succession]) -> bool {
+        let needed = catalog.iter().filter(|it| it.ends().is_ok_and(|epoch| epoch >= self.catalog.epoch));
+        needed.map(|succession| encode(succession).len()).sum::<usize>() > MANDATE_BYTES / 2
+    }
 }
 
 impl Change {
@@ -190,6 +201,17 @@ impl DecisionProof {
         Self { command, successions: encode(&successions).into(), certificate, proof }
     }
 
+    /// Whether one of this proof's successions begins this epoch of the catalog, with these keys.
+    pub(crate) fn passes_through(&self, catalog: &Committee) -> bool {
+        let begins_it = |succession: &Succession| match succession {
+            Succession::Handover { successors, .. } => successors.contains(catalog),
+            Succession::Recovery(it) => {
+                matches!(it.command(), Command::Recover { next, .. } if **next == *catalog)
+            }
+        };
+        self.catalog_successions().is_ok_and(|all| all.iter().any(begins_it))
+    }
+
     /// No epoch of the catalog rests on a decision's proof. Checking such a proof would nest without bound.
     fn catalog_successions(&self) -> Result<Vec<Succession>, Invalid> {
         let is_plain = |succession: &Succession| match succession {
@@ -204,19 +226,34 @@ impl DecisionProof {
 }
 
 impl Verifier {
-    /// The command that the catalog decided on, under the policy that `order` publishes.
+    /// The command that the catalog decided on, under the policy that `order` publishes. Both are parts of `mandate`.
     pub(crate) fn decision<'a>(
         &self,
+        mandate: &Mandate,
         order: Verified<&Command>,
         decision @ DecisionProof { command, .. }: &'a DecisionProof,
     ) -> Result<Verified<&'a Command>, Invalid> {
         let policy = Policy::published_by(order.into_inner()).filter(|policy| !policy.paused);
         let policy = policy.ok_or(Invalid::Malformed("a decision rests on no policy"))?;
+        // Its signers may be enough of the next administrators too.
+        if policy.catalog.appointment != mandate.rotations.last().map(Order::digest) {
+            return Err(Invalid::Malformed("the policy lapsed when the administrators changed"));
+        }
         let (Command::Split(Split { ring, .. }) | Command::Seat(Seating { ring, .. })) = command else {
             return Err(Invalid::Malformed("a policy allows only splits and moves"));
         };
         let mut catalog = Lineage::new(policy.catalog.clone().into());
-        catalog.extend(self, &decision.catalog_successions()?)?;
+        let successions = decision.catalog_successions()?;
+        if encode(mandate).len() > MANDATE_BYTES {
+            return Err(Invalid::Malformed(
+                "the catalog has had too many epochs since the policy was signed",
+            ));
+        }
+        catalog.extend(self, &successions)?;
+        // A lineage passes over a succession of an earlier epoch without verifying it.
+        if catalog.since(policy.catalog.epoch).len() != successions.len() {
+            return Err(Invalid::Malformed("a decision's proof holds epochs that it does not need"));
+        }
         let certificate = self.certificate(catalog.committee(), decision.certificate.clone())?;
         let found = certificate.lookup(&Query::Latest(decision_key(*ring)), &decision.proof)?.into_inner();
         let Found::Version(Some(version)) = found else { return Err(UNDECIDED) };

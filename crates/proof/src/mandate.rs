@@ -8,10 +8,10 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::balance::DecisionProof;
+use crate::balance::{DecisionProof, Policy};
 use crate::catalog::Record;
 use crate::{
-    Administrators, ClusterId, Command, Hash, Head, Invalid, Order, Seating, Verified, Verifier,
+    Administrators, ClusterId, Command, Committee, Hash, Head, Invalid, Order, Seating, Verified, Verifier,
     VersionNumber,
 };
 
@@ -53,6 +53,30 @@ impl Mandate {
         self.decision.as_ref().map(|decision| &decision.certificate.head)
     }
 
+    /// Whether this verified mandate rests on no epoch of the catalog before `known`, and on no fork from before it.
+    /// Whoever has stolen the keys of an ended epoch can certify any number of later epochs.
+    pub fn agrees_with(&self, known: &Committee) -> bool {
+        let (Some(decision), Some(policy)) = (&self.decision, Policy::published_by(&self.order.command))
+        else {
+            return true;
+        };
+        known.epoch <= policy.catalog.epoch || decision.passes_through(known)
+    }
+
+    /// Whether a joiner that holds `held` should use this mandate instead. Anyone can hand out an old decision, which
+    /// the ring would refuse. So a decision displaces only an earlier decision, and never the administrators' order.
+    pub fn supersedes(&self, held: &Self) -> bool {
+        match (self.catalog_head(), held.catalog_head()) {
+            // Each member of the catalog brings its own proof of one decision. Only a later epoch's is worth having.
+            (Some(new), Some(old)) if new.epoch == old.epoch => {
+                new.height > old.height && self.command() != held.command()
+            }
+            (Some(new), Some(old)) => new.epoch > old.epoch,
+            (Some(_), None) => false,
+            (None, _) => self.order != held.order,
+        }
+    }
+
     pub fn seating(&self) -> Option<&Seating> {
         if let Command::Seat(seating) = self.command() { Some(seating) } else { None }
     }
@@ -83,7 +107,7 @@ impl Verifier {
             self.rotations(cluster, &mandate.charter.administrators, appointment, &mandate.rotations)?;
         let command = self.order(cluster, &signers, &mandate.order)?;
         match &mandate.decision {
-            Some(decision) => self.decision(command, decision),
+            Some(decision) => self.decision(mandate, command, decision),
             None => Ok(command),
         }
     }

@@ -13,10 +13,10 @@ impl Execution {
         if let Some(head) = mandate.catalog_head() {
             // The keys of an epoch that has ended may have been stolen since.
             let known = match current.ring {
-                RingId::CATALOG => Some(current.epoch),
-                _ => self.state.note::<Committee>(Note::Catalog)?.map(|catalog| catalog.epoch),
+                RingId::CATALOG => Some(current.clone()),
+                _ => self.state.note::<Committee>(Note::Catalog)?,
             };
-            require(Some(head.epoch) >= known, Refusal::Outdated)?;
+            require(known.is_none_or(|known| mandate.agrees_with(&known)), Refusal::Outdated)?;
             // Or two opposite moves, shown in turn, would keep a seat moving until they expire.
             require(Some(head.time) > self.state.note::<Time>(Note::LastDecision)?, Refusal::Outdated)?;
         }

@@ -3,27 +3,34 @@
 //! It has no authority and makes no choice. It reports what it observes, and hands the catalog's decisions to the
 //! servers that they concern. Any one member is enough for the second, and any 2f+1 for the first.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use futures_util::future::{join, join_all, join3};
+use futures_util::future::{join, join_all, join4};
 use keel_client::{Pick, Recency, User};
 use keel_proof::balance::{Change, Decision, DecisionProof, Policy, Status};
-use keel_proof::catalog::{Record, decision_key, policy_order_key};
-use keel_proof::{Mandate, Op, Order, RingId};
+use keel_proof::catalog::{Record, decision_key, in_runs, policy_order_key};
+use keel_proof::{Epoch, Mandate, Op, Order, RingId};
 use keel_wire::admin::Instruction;
 
 use super::{Observer, decisions};
-use crate::{Error, Line, Operator, Remote, Survey};
+use crate::{Error, Line, Operator, Remote, RingSurvey, Survey};
+
+/// How many rings are shown the catalog's epochs in one round, and how long the round waits for each request.
+const SHOWN_AT_ONCE: usize = 64;
+const SHOW_PATIENCE: Duration = Duration::from_secs(2);
 
 pub struct Balancer {
     operator: Operator<Remote>,
     observer: Observer,
+    /// The newest epoch of the catalog that this job has shown to each ring.
+    shown: BTreeMap<RingId, Epoch>,
 }
 
 impl Balancer {
     /// The user's key is the server's identity.
     pub fn new(user: User) -> Self {
-        Self { operator: Operator::remote(user), observer: Observer::default() }
+        Self { operator: Operator::remote(user), observer: Observer::default(), shown: BTreeMap::new() }
     }
 
     /// How long this server waits for its first round, so that the catalog's members take turns.
@@ -46,13 +53,35 @@ impl Balancer {
             (operator.line.now(), Vec::from_iter(operator.directory.primaries().map(|it| it.id)));
         let (survey, holdings) = join(operator.survey(), operator.holdings(&primaries)).await;
         let observation = self.observer.observe(&operator.directory, (asked, &survey), &holdings);
-        let (reported, announced, carried) = join3(
+        let (reported, announced, carried, shown) = join4(
             operator.line.submit(Op::Observe(Box::new(observation))),
             self.announce(&survey),
             self.carry_out(policy, &survey),
+            self.show_catalog(catalog.epoch, &survey),
         )
         .await;
+        self.shown.extend(shown.into_iter().map(|ring| (ring, catalog.epoch)));
         announced.and(carried).and(reported.map_err(Error::from))
+    }
+
+    /// A ring obeys decisions signed with the keys of any epoch of the catalog, until it is shown that the epoch has
+    /// ended. Returns the rings that have now been shown `epoch`.
+    async fn show_catalog(&self, epoch: Epoch, survey: &Survey) -> Vec<RingId> {
+        let user = &self.operator.user().with_patience(SHOW_PATIENCE);
+        let runs = &in_runs(user.client().catalog_successions());
+        let is_due = |(id, ring): &(&RingId, &RingSurvey)| {
+            let shown = self.shown.get(id).copied().unwrap_or(Epoch(0));
+            **id != RingId::CATALOG && shown < epoch && ring.has_quorum()
+        };
+        let show = async |(id, ring): (&RingId, &RingSurvey)| {
+            for run in runs {
+                let op = Op::FollowCatalog(run.clone());
+                user.submit_across(&ring.committee().range, op).await.ok()?.saved().ok()?;
+            }
+            Some(*id)
+        };
+        let due = survey.rings.iter().filter(is_due).take(SHOWN_AT_ONCE);
+        join_all(due.map(show)).await.into_iter().flatten().collect()
     }
 
     /// A decision ends when the catalog is told of the epoch that it led to.

@@ -1,5 +1,9 @@
 //! `keel admin balance`, against real servers under writes.
 
+use keel_client::Recency;
+use keel_proof::catalog::project_key;
+use keel_proof::{Key, Op, Outcome, Refusal};
+
 use crate::harness::{Cluster, eventually, fails, succeeds};
 use crate::writers::Writers;
 
@@ -14,6 +18,16 @@ fn a_signed_policy_replaces_a_dead_primary_once_it_is_resumed() {
     succeeds(&mut keel("admin balance pause"));
     assert!(status().contains("balancing is paused"));
 
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let user = runtime.block_on(async { cluster.profile().connect().unwrap() });
+    let project = runtime.block_on(user.client().project("demo")).unwrap().id;
+    let fact = runtime.block_on(user.prove(project_key("demo"), Recency::Fresh)).unwrap();
+    let ring_refuses_the_old_catalog = || {
+        let import = user.prepare(Key::new(project, ""), Op::Import(Box::new(fact.clone()))).unwrap();
+        runtime.block_on(user.submit(&import)).unwrap().value == Outcome::Refused(Refusal::Outdated)
+    };
+    assert!(!ring_refuses_the_old_catalog());
+
     let mut writers = Writers::start(&cluster);
     cluster.kill(&["bergen-primary"]);
     writers.carry_on();
@@ -25,6 +39,7 @@ fn a_signed_policy_replaces_a_dead_primary_once_it_is_resumed() {
     writers.audit();
 
     eventually("every ring has replaced it", || !status().contains("under way"));
+    eventually("the ring is shown that the catalog's epoch has ended", ring_refuses_the_old_catalog);
     succeeds(&mut keel("admin replace bergen-primary --yes"));
     assert!(succeeds(&mut keel("admin balance show")).contains("give no seat to bergen-primary"));
 }

@@ -84,13 +84,7 @@ impl Seat {
     }
 
     pub(super) fn begin_joining(&mut self, step: &mut Step, mandate: Mandate) {
-        // Each member of the catalog brings its own proof of one decision. Only a later epoch's proof is worth having.
-        let epoch = |mandate: &Mandate| mandate.catalog_head().map(|head| head.epoch);
-        let adds_nothing = |held: &Mandate| {
-            (&held.order, held.command()) == (&mandate.order, mandate.command())
-                && epoch(held) >= epoch(&mandate)
-        };
-        if !self.membership.joining.as_ref().is_some_and(adds_nothing) {
+        if self.membership.joining.as_ref().is_none_or(|held| mandate.supersedes(held)) {
             step.log(self.ring(), SeatRecord::Joining(Box::new(mandate.clone())));
             self.membership.joining = Some(mandate);
             self.membership.joining_sync = step.sealer.sync_soon();

@@ -188,6 +188,88 @@ fn a_ring_obeys_no_decision_from_an_epoch_of_the_catalog_that_it_knows_to_have_e
     assert_eq!(ring.join_under(&catalog.decided(), SPARE), DONE);
 }
 
+/// The thieves certify epochs of their own, so their proof can name any epoch.
+#[test]
+fn the_keys_of_an_ended_epoch_of_the_catalog_cannot_lead_past_the_epoch_that_a_ring_knows() {
+    let (mut catalog, mut forged, mut ring) = (catalog(), catalog(), Ring::with_project());
+    assert_eq!(catalog.rekey(70), DONE);
+    assert_eq!(ring.run(GUEST, file(""), Op::FollowCatalog(catalog.successions.clone())), DONE);
+    for stolen in [80, 81] {
+        assert_eq!(forged.rekey(stolen), DONE);
+        forged.agree_on(&observation(&ring, 0, Some(3)), 2);
+        assert_eq!(ring.join_under(&forged.decided(), SPARE), OUTDATED);
+    }
+}
+
+#[test]
+fn a_policy_lapses_even_if_its_signers_are_among_the_next_administrators() {
+    let (mut catalog, ring) = (catalog(), Ring::with_project());
+    catalog.agree_on(&observation(&ring, 0, Some(3)), 2);
+    let (mandate, cluster) = (catalog.decided(), ring.rules.committee.cluster);
+    let next = Administrators { keys: [20, 21, 23].map(public).into(), threshold: 2 };
+    let rotation =
+        Order::new(cluster, Command::Publish(vec![(VersionNumber(1), Record::Administrators(next))]));
+    let rotation = rotation.signed_by(&key(20)).signed_by(&key(21));
+    let (appointment, mandate) = (Some(rotation.digest()), Mandate { rotations: vec![rotation], ..mandate });
+    let refusal = Verifier::default().mandate(cluster, appointment, &mandate).err();
+    assert_eq!(refusal, Some(Invalid::Malformed("the policy lapsed when the administrators changed")));
+}
+
+/// A split's mandate stays in the ring's lineage for good, and a joiner's must fit in its request.
+#[test]
+fn nobody_can_pad_a_decisions_proof_with_epochs_that_it_does_not_need() {
+    let (mut catalog, ring) = (catalog(), Ring::with_project());
+    assert_eq!(catalog.rekey(70), DONE);
+    catalog.agree_on(&observation(&ring, 0, Some(3)), 2);
+    let (mut mandate, cluster) = (catalog.decided(), ring.rules.committee.cluster);
+    assert!(Verifier::default().mandate(cluster, None, &mandate).is_ok());
+    mandate.decision.as_mut().unwrap().successions = encode(&vec![catalog.successions[0].clone(); 2]).into();
+    assert!(Verifier::default().mandate(cluster, None, &mandate).is_err());
+}
+
+#[test]
+fn a_policy_is_due_for_renewal_long_before_its_mandates_are_too_large_to_be_announced() {
+    let (mut catalog, ring) = (catalog(), Ring::with_project());
+    let (policy, cluster, mut warned_at) = (policy(&catalog), ring.rules.committee.cluster, None);
+    for epoch in 1.. {
+        // The last decision expires, and then the waits of its joiner and for a new key end.
+        for _ in 0..2 {
+            catalog.wait(Duration::from_secs(14 * 24 * 3600));
+            catalog.agree_on(&observation(&ring, 0, None), 1);
+        }
+        assert_eq!(catalog.rekey(100 + epoch), DONE);
+        catalog.agree_on(&observation(&ring, 0, Some(3)), 2);
+        let mandate = catalog.decided();
+        if let Err(why) = Verifier::default().mandate(cluster, None, &mandate) {
+            assert!(why.to_string().contains("too many epochs"), "{why}");
+            assert!(warned_at.is_some_and(|at| (10..=epoch * 2 / 3).contains(&at)), "{warned_at:?}, {epoch}");
+            return;
+        }
+        assert!(
+            encode(&mandate).len() < limits::ENTRY_BYTES - 8192,
+            "no room is left for a split's handover"
+        );
+        warned_at = warned_at.or(policy.is_due_for_renewal(&catalog.successions).then_some(epoch));
+    }
+}
+
+/// Anyone may hand a mandate to a joiner, and the ring would refuse the old decision.
+#[test]
+fn an_old_decision_displaces_neither_a_newer_one_nor_an_order_of_the_administrators() {
+    let (mut catalog, mut ring) = (catalog(), Ring::with_project());
+    let [old, _, new] = [(3, SPARE), (SPARE, 3), (3, SPARE)].map(|(leaver, joiner)| {
+        catalog.agree_on(&observation(&ring, 0, Some(leaver)), 3);
+        let mandate = catalog.decided();
+        assert_eq!(ring.join_under(&mandate, joiner), DONE);
+        catalog.observe(GUEST, &Op::Announce { ring: RING, successions: ring.successions.clone() });
+        mandate
+    });
+    assert!(new.supersedes(&old) && !old.supersedes(&new) && !new.supersedes(&new));
+    let order = Order::new(ring.rules.committee.cluster, old.command().clone());
+    let ordered = Mandate::new(old.charter.clone(), Vec::new(), order);
+    assert!(ordered.supersedes(&new) && !new.supersedes(&ordered));
+}
+
 #[test]
 fn mandates_nested_in_a_decisions_proof_overflow_no_stack() {
     let (mut catalog, ring) = (catalog(), Ring::with_project());
