@@ -91,10 +91,12 @@ def test_keel_and_s3_see_the_same_files(user, bucket):
     assert user.run("keel", "cat", f"keel://{bucket.name}/from-s3") == b"two"
     assert bucket.get("from-keel") == b"one"
     assert bucket.head_object(Key="from-keel")["ETag"] == md5(b"one")
-    user.run("keel", "cp", "/dev/stdin", f"keel://{bucket.name}/from-a-device", input=b"one")
-    etag = bucket.head_object(Key="from-a-device")["ETag"]
+    bucket.put("from-keel", b"three", IfMatch=md5(b"one"))
+    # The demo saves this file through the library, with no MD5.
+    user.run("keel", "cp", "keel://demo/hello.txt", f"keel://{bucket.name}/without-md5")
+    etag = bucket.head_object(Key="without-md5")["ETag"]
     assert etag.endswith('-1"'), "it must not pass for an MD5"
-    bucket.put("from-a-device", b"three", IfMatch=etag)
+    bucket.put("without-md5", b"three", IfMatch=etag)
 
 
 def test_deleting(bucket):

@@ -120,10 +120,11 @@ pub async fn latest(target: Target) -> Result<impl IntoResponse> {
 pub async fn upload(target: Target, Query(seen): Query<Seen>, body: Body) -> Result<Markup> {
     let (user, key) = (target.user(), &target.key);
     let mut md5 = Md5::default();
-    let bytes = body.into_data_stream().map_err(io::Error::other).inspect_ok(|bytes| md5.update(bytes));
-    let staged = user.stage(key, StreamReader::new(bytes)).await?;
-    let request =
-        user.prepare_staged(key, staged, seen.condition(), Metadata::from([md5.into_label()])).await?;
+    let bytes = body.into_data_stream().map_err(io::Error::other);
+    let staged = user.stage(key, md5.watch(StreamReader::new(bytes))).await?;
+    let request = user
+        .prepare_staged(key, staged, seen.condition(), Metadata::from_iter(md5.into_label().await))
+        .await?;
     let outcome = user.submit(&request).await?;
     Ok(pages::receipt(&target, outcome.saved()?, &outcome))
 }

@@ -6,7 +6,7 @@ use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 use std::process::Stdio;
 
-use keel_client::{Draft, Pick, Recency, Staged, User, WHOLE};
+use keel_client::{Draft, Md5, Pick, Recency, Staged, User, WHOLE};
 use keel_proof::content::Content;
 use keel_proof::{Condition, Hash, Key, Metadata};
 use tokio::io::AsyncReadExt;
@@ -105,7 +105,8 @@ async fn a_transfer_that_is_cut_short_leaves_nothing_under_the_final_name() {
         until(|| moved(&user) > MIB).await;
         fs::File::options().write(true).open(&source).unwrap().write_all_at(b"changed", 0).unwrap();
     };
-    let (staged, ()) = tokio::join!(user.stage_file(&key, &source), meddle);
+    let mut md5 = Md5::default();
+    let (staged, ()) = tokio::join!(user.stage_file(&key, &source, &mut md5), meddle);
     assert!(staged.unwrap_err().to_string().contains("it changed while it was being read"));
     fs::remove_file(&source).unwrap();
 

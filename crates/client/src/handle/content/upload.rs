@@ -19,7 +19,7 @@ use tokio::io::{AsyncRead, AsyncReadExt};
 use crate::core::{Done, Operation};
 use crate::handle::updates::UPDATE_PATIENCE;
 use crate::private::encoder::{Builder, Encoder, Outgoing, Roots};
-use crate::{Account, Error, Prepared, PrivacyError, Recency, Trouble, User, WHOLE};
+use crate::{Account, Error, Md5, Prepared, PrivacyError, Recency, Trouble, User, WHOLE};
 
 /// A member that fell behind in an upload may have all of it still to fetch, at 5 MB a second.
 const BYTES_A_SECOND: u64 = 5_000_000;
@@ -126,16 +126,19 @@ impl User {
         std::future::pending().await
     }
 
-    /// A file that changes or vanishes meanwhile is an error, never a mix of two versions.
-    pub async fn stage_file(&self, key: &Key, path: &Path) -> Result<Staged, Error> {
+    /// A file that changes or vanishes meanwhile is an error, never a mix of two versions. `md5` takes in its bytes.
+    pub async fn stage_file(&self, key: &Key, path: &Path, md5: &mut Md5) -> Result<Staged, Error> {
         let failed = || Error::io(format!("cannot read {}", path.display()));
         let (owned, chunk_bytes) = (path.to_owned(), Encoder::chunk_bytes(key.project));
         let opened = tokio::task::spawn_blocking(move || open(&owned, chunk_bytes)).await;
         let (file, before) = match opened.map_err(io::Error::other).flatten().map_err(failed())? {
-            Opened::Whole(bytes) => return self.stage_chunk(key, bytes.into()).await,
+            Opened::Whole(bytes) => {
+                md5.update(&bytes);
+                return self.stage_chunk(key, bytes.into()).await;
+            }
             Opened::Stream(file, before) => (tokio::fs::File::from_std(file), before),
         };
-        let staged = self.stage(key, file).await.map_err(|error| match error {
+        let staged = self.stage(key, md5.watch(file)).await.map_err(|error| match error {
             Error::Io { cause, .. } => failed()(cause),
             error => error,
         })?;

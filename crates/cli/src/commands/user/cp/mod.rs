@@ -1,7 +1,6 @@
 //! `keel cp`: work out which file goes where, and then move them all.
 
 mod download;
-mod md5;
 mod plan;
 mod upload;
 

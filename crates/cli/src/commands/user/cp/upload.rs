@@ -5,12 +5,11 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use keel_client::Md5;
+use keel_client::{Md5, Staged};
 use keel_proof::{Condition, Key, Metadata, Outcome};
 use serde_json::json;
 
 use super::Copied;
-use super::md5::{Hashed, stage_file, stage_stream};
 use crate::commands::user::address::Address;
 use crate::commands::user::desk::{Desk, Stored};
 use crate::commands::user::folder::{Attributes, Entry, Kind, LocalEntry, State, Timestamp, on_disk};
@@ -51,31 +50,31 @@ impl Source {
     }
 
     /// Reads the source to its end, and tells what it held. Nothing is saved yet.
-    async fn stage(&self, desk: &Desk, key: &Key) -> Result<(Hashed, State)> {
-        let ((staged, md5), attributes) = match self {
-            Self::Local(listed) => return stage_local(desk, key, listed).await,
+    async fn stage(&self, desk: &Desk, key: &Key, md5: &mut Md5) -> Result<(Staged, State)> {
+        let (staged, attributes) = match self {
+            Self::Local(listed) => return stage_local(desk, key, listed, md5).await,
             Self::Typed { path, .. } => {
                 let before = attributes_of(path);
-                let staged = stage_file(desk, key, path).await?;
+                let staged = desk.user.stage_file(key, path, md5).await?;
                 ensure!(attributes_of(path) == before, CHANGED);
                 (staged, before)
             }
-            Self::Standard => (stage_stream(desk, key, pipes::input()).await?, Attributes::bare(Kind::File)),
+            Self::Standard => {
+                (desk.user.stage(key, md5.watch(pipes::input())).await?, Attributes::bare(Kind::File))
+            }
             Self::Keel(file) => {
-                ((desk.user.stage_copy(&file.key, file.content, key).await?, None), file.attributes())
+                (desk.user.stage_copy(&file.key, file.content, key).await?, file.attributes())
             }
         };
-        let state = State { attributes, content: staged.content, stamp: None };
-        Ok((
-            (staged, md5),
-            if let Self::Keel(file) = self { State { content: file.content, ..state } } else { state },
-        ))
+        let content = if let Self::Keel(file) = self { file.content } else { staged.content };
+        Ok((staged, State { attributes, content, stamp: None }))
     }
 
-    fn metadata(&self, attributes: Attributes, md5: Option<Md5>) -> Metadata {
+    /// A copy within Keel keeps its source's labels, and so its source's MD5.
+    async fn metadata(&self, attributes: Attributes, md5: Md5) -> Metadata {
         match self {
             Self::Keel(file) => file.metadata.clone(),
-            _ => attributes.to_labels().into_iter().chain(md5.map(Md5::into_label)).collect(),
+            _ => attributes.to_labels().into_iter().chain(md5.into_label().await).collect(),
         }
     }
 }
@@ -86,8 +85,8 @@ pub async fn save(desk: &Desk, source: &Source, to: &Address, condition: Conditi
 
 /// As [`save`], but also tells what was saved.
 pub async fn upload(desk: &Desk, source: &Source, to: &Address, condition: Condition) -> Result<Copied> {
-    let key = desk.key(to).await?;
-    let ((staged, md5), state) = source.stage(desk, &key).await?;
+    let (key, mut md5) = (desk.key(to).await?, Md5::default());
+    let (staged, state) = source.stage(desk, &key, &mut md5).await?;
     let destination = State { content: staged.content, stamp: None, ..state };
     let copied = |line| Copied { line, source: state, destination };
     let exists =
@@ -97,7 +96,7 @@ pub async fn upload(desk: &Desk, source: &Source, to: &Address, condition: Condi
     if is_folder && to.path.is_empty() {
         return Ok(copied(exists()));
     }
-    let metadata = source.metadata(state.attributes, md5);
+    let metadata = source.metadata(state.attributes, md5).await;
     let outcome =
         desk.user.submit(&desk.user.prepare_staged(&key, staged, condition, metadata).await?).await?;
     Ok(copied(match outcome.value {
@@ -109,7 +108,7 @@ pub async fn upload(desk: &Desk, source: &Source, to: &Address, condition: Condi
 
 /// The listing may be hours old, so the file is looked at again before it is read. A second look afterwards
 /// shows that the bytes go with the attributes, and were not read through a link that took the file's place.
-async fn stage_local(desk: &Desk, key: &Key, listed: &LocalEntry) -> Result<(Hashed, State)> {
+async fn stage_local(desk: &Desk, key: &Key, listed: &LocalEntry, md5: &mut Md5) -> Result<(Staged, State)> {
     let look = async || {
         let path = listed.path.clone();
         let entry = on_disk(move || LocalEntry::at(&path)).await;
@@ -117,18 +116,18 @@ async fn stage_local(desk: &Desk, key: &Key, listed: &LocalEntry) -> Result<(Has
         entry.filter(|entry| entry.attributes.kind == listed.attributes.kind).context(CHANGED)
     };
     let (entry, staged) = match listed.attributes.kind {
-        Kind::Folder => (listed.clone(), stage_stream(desk, key, tokio::io::empty()).await?),
+        Kind::Folder => (listed.clone(), desk.user.stage(key, tokio::io::empty()).await?),
         kind => {
             let before = look().await?;
             let staged = match kind {
-                Kind::Link => stage_stream(desk, key, &before.read_link()?[..]).await?,
-                _ => stage_file(desk, key, &before.path.to_path()).await?,
+                Kind::Link => desk.user.stage(key, md5.watch(&before.read_link()?[..])).await?,
+                _ => desk.user.stage_file(key, &before.path.to_path(), md5).await?,
             };
             ensure!(look().await?.stamp == before.stamp, CHANGED);
             (before, staged)
         }
     };
-    let state = entry.state(staged.0.content);
+    let state = entry.state(staged.content);
     Ok((staged, state))
 }
 
