@@ -1,7 +1,7 @@
 # S3 as tools expect it
 
 **Decided:** the gateway mends what s3s gets wrong in front of s3s, `keel` saves an MD5 with each file, and the gateway prints rclone settings with 64 transfers.
-**Status:** holds. **Code:** `s3/src/front/`, `s3/src/api/attributes.rs`, `cli/src/commands/user/cp/md5.rs`.
+**Status:** holds. **Code:** `s3/src/front/`, `s3/src/api/attributes.rs`, `client/src/etag.rs`.
 
 A new user's tools showed the problems. `s3cmd mb` failed. `rclone check` said "2 hashes could not be checked" and then "2 matching files", having compared only sizes.
 `curl -T -` got a 411. And rclone took a minute for 1,000 small files.
@@ -23,8 +23,10 @@ used. It also beats the environment, which spoilt our first baseline: "the defau
 ## The MD5
 
 S3 tools compare MD5s, and Keel's own hash is of no use to them. The gateway could work one out when asked, but then a listing would read every file. So the writer saves it.
-It cost about 0.55 s of processor time for 300 MB, which is more than all the rest of the client's work, at 0.4 s. For a plain file a second thread therefore reads the file again, and the MD5
-is dropped if the file changed meanwhile. Saves between sites run at under 100 MB/s, so this is not their limit. It is the limit on one machine, and when little of a large file has changed.
+It cost about 0.55 s of processor time for 300 MB, which is more than all the rest of the client's work, at 0.4 s. At first a second thread read a plain file again, and a pipe was hashed in the upload's own task.
+Either way no upload could pass about 550 MB/s. Now a thread hashes a copy of the bytes that the upload reads, whatever their source, and gives up when it is 256 MiB behind.
+So the MD5 is always of the saved bytes, an upload waits for it for about half a second at most, and a very fast upload has none. The limit is over three times the widest
+window, so that a burst on a slow link does not reach it. A multipart ETag could be hashed on many cores, but rclone cannot check a file against one.
 
 ## What s3s does not do
 
@@ -37,6 +39,7 @@ s3s 0.17 needs a newer compiler than ours, so we did not try it.
 | makes errors with no message or id | complete the XML on its way out | |
 
 A made-up length must not let a truncated body through. HTTP's own chunks show their end. For `aws-chunked`, only the trailer does, so a body with neither a length nor a trailer is still refused.
+The made-up length is 0, and s3s checks the signature over it. So a URL that was presigned for an empty object took 3 MB, as a reviewer showed. A length that is signed must now be sent.
 
 ## The parts' checksums
 

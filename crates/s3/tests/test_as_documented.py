@@ -1,6 +1,7 @@
 """Statuses, headers and corner cases, as S3's documentation gives them."""
 
 import base64
+import contextlib
 import hashlib
 import zlib
 from datetime import timedelta
@@ -8,7 +9,7 @@ from xml.etree import ElementTree
 
 import pytest
 
-from harness import MIB, Bucket, noise, refused
+from harness import MIB, Bucket, fetch, noise, refused
 from test_multipart import PARTS, Upload, crc32
 
 ALL = ["ETag", "Checksum", "ObjectParts", "StorageClass", "ObjectSize"]
@@ -159,6 +160,14 @@ def test_a_body_of_unknown_length_that_is_cut_off_is_not_saved(user, bucket):
         user.request("PUT", f"/{bucket.name}/a", body=cut_off())
     bucket.put("b", noise(2 * MIB))
     assert bucket.keys() == ["b"]
+
+
+def test_a_presigned_length_also_binds_a_body_of_unknown_length(client, bucket):
+    url = client.generate_presigned_url("put_object", dict(Bucket=bucket.name, Key="a", ContentLength=0))
+    with contextlib.suppress(ConnectionError):
+        assert fetch("PUT", url, body=iter([noise(2 * MIB)]))[0] == 403
+    assert bucket.keys() == []
+    assert fetch("PUT", url, body=b"")[0] == 200
 
 
 def test_a_bucket_that_was_removed_elsewhere_has_no_versioning(user, bucket):

@@ -25,6 +25,14 @@ def got(tag, id, **changes):
     return call("get_object", reply | changes)
 
 
+def attributes(etag, id, size=40):
+    return call("get_object_attributes", {"ETag": etag.strip('"'), "VersionId": id, "ObjectSize": size})
+
+
+def refused_copy(id, code="InvalidRequest", status=400):
+    return call("copy_object", code=code, status=status, CopySource={"Bucket": "b", "Key": "a", "VersionId": id})
+
+
 def listing(op, kind, *entries):
     return call(op, {"Pages": [{kind: [{"Key": "a", **entry} for entry in entries]}]})
 
@@ -48,10 +56,12 @@ def true_calls():
         "unknown": put("lost"),
         "second": put("two", "v2"),
         "read": got("two", "v2"),
+        "attributes": attributes(TWO, "v2"),
         "lock": put("one", code="PreconditionFailed", IfNoneMatch="*"),
         "objects": listing("list_objects_v2", "Contents", {"ETag": TWO, "Size": 40}),
         "delete": call("delete_object", {"DeleteMarker": True, "VersionId": "v3"}),
         "hidden": call("get_object", code="NoSuchKey") | {"is_marker": True},
+        "copy": refused_copy("v3"),
         "undelete": call("delete_object", {"DeleteMarker": True, "VersionId": "v3"}, VersionId="v3"),
         "history": versions(("v2", TWO), ("null", ONE)),
         "late": got("lost", "v4"),
@@ -70,6 +80,12 @@ DOCTORED = {
     "a stale read": {"read": got("one", "null")},
     "wrong bytes": {"read": got("two", "v2", Body=ONE)},
     "wrong metadata": {"read": got("two", "v2", Metadata={"tag": "one"})},
+    "stale attributes": {"attributes": attributes(ONE, "null")},
+    "a wrong size": {"attributes": attributes(TWO, "v2", 41)},
+    "lost attributes": {"attributes": call("get_object_attributes", code="NoSuchKey")},
+    "an object taken for a marker": {"copy": refused_copy("v2")},
+    "a marker refused with the wrong status": {"copy": refused_copy("v3", status=405)},
+    "a marker refused as in a GET": {"copy": refused_copy("v3", "MethodNotAllowed", 405)},
     "a lost object": {"read": call("get_object", code="NoSuchKey")},
     "a lost bucket": {"read": call("get_object", code="NoSuchBucket")},
     "a stale state": {"state": call("get_bucket_versioning", {})},

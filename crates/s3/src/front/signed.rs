@@ -17,6 +17,8 @@ const OLD_SIGNATURE: &str =
 /// The signature covers this header's value whether or not it is listed, or else it only adds a check.
 const PAYLOAD_HASH: &str = "x-amz-content-sha256";
 
+const LENGTHS: [&str; 2] = ["content-length", "x-amz-decoded-content-length"];
+
 /// S3's limit on how long a presigned URL is valid: seven days.
 const LONGEST_VALIDITY_SECONDS: u32 = 7 * 24 * 3600;
 
@@ -31,6 +33,11 @@ pub(super) fn check(method: &Method, uri: &Uri, headers: &HeaderMap) -> S3Result
     }
     // However many lists a request has, and whichever s3s believes, the header is in it.
     let is_signed = |name| lists.iter().all(|list| list.split(';').any(|signed| signed == name));
+    // The gateway makes up a length for a request that has none, and a signed length of 0 would match that.
+    let is_listed = |name| lists.iter().any(|list| list.split(';').any(|it| it.eq_ignore_ascii_case(name)));
+    if let Some(name) = LENGTHS.into_iter().find(|name| is_listed(name) && !headers.contains_key(*name)) {
+        fail!(AccessDenied, "the header {name} is signed, but was not sent");
+    }
     let mut names = headers.keys().map(|name| name.as_str());
     match names.find(|name| name.starts_with("x-amz-") && *name != PAYLOAD_HASH && !is_signed(*name)) {
         Some(name) => fail!(AccessDenied, "the header {name} is not signed"),

@@ -90,6 +90,8 @@ class Check:
                 self.shown[bucket, asked["Key"]].add((NULL, etag))
         if call["op"] in ("get_object", "head_object") and reply:
             self.shown[bucket, key].add((id_of(reply), reply["ETag"]))
+        elif call["op"] == "get_object_attributes" and reply:
+            self.shown[bucket, key].add((id_of(reply), f'"{reply["ETag"]}"'))
         elif call["op"] == "create_multipart_upload" and reply:
             self.begun[bucket, key].add(reply["UploadId"])
         elif call["op"] not in ("get_object_tagging", "get_object_attributes") and "VersionId" not in args:
@@ -201,7 +203,7 @@ class Check:
             return s3.get(state, source.get("VersionId"), condition)
 
         # A GET of a delete marker is 405, and a copy from one is 400.
-        is_of_a_marker = code == "InvalidRequest" and "VersionId" in source
+        is_of_a_marker = (code, call.get("status")) == ("InvalidRequest", 400) and "VersionId" in source
         if code in ("NoSuchKey", "NoSuchVersion") or is_of_a_marker or condition and code == "PreconditionFailed":
             status = 405 if is_of_a_marker else call["status"]
             self.read(call, source["Key"], lambda state: found(state)[0] == status, source["Bucket"])
