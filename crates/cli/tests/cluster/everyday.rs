@@ -129,7 +129,23 @@ fn a_folder_goes_back_to_a_moment_except_where_its_history_has_a_gap() {
     shell.fails(&restore, 3, "--delete deletes them");
     assert_eq!(contents(), "then\nthen\nlater\nlater\nthen\nthen\n");
     shell.fails(&format!("{restore} --delete"), 3, "f/gap: left alone");
-    assert_eq!(shell.json("ls -r keel://demo/f", "version"), [4, 3, 3, 1, 3]);
+    assert_eq!(shell.json("ls -r keel://demo/f", "version"), [4, 3, 3, 1, 1, 3]);
+    shell.fails("restore -r --at 2999-01-01T00:00:00Z keel://demo/f", 2, "in the future");
+}
+
+#[test]
+fn a_restore_deletes_nothing_unless_every_file_has_come_back() {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    let moment = humantime::format_rfc3339_micros(SystemTime::now());
+    let restore = format!("restore -r --at {moment} --delete keel://demo");
+    shell.run("mv keel://demo/hello.txt keel://demo/moved");
+    shell.run("project set demo --quota 1B");
+    shell.fails(&restore, 6, "nothing is deleted");
+    assert_eq!(shell.run("ls keel://demo"), "moved\n");
+    shell.run("project set demo --quota unlimited");
+    shell.run(&restore);
+    assert_eq!(shell.run("ls keel://demo"), "hello.txt\n");
 }
 
 #[test]

@@ -86,6 +86,10 @@ impl<'a> Batch<'a> {
         self.errors.push(error);
     }
 
+    pub fn has_errors(&self) -> bool {
+        !self.errors.is_empty()
+    }
+
     /// Whether anything has failed, other than by a conflict.
     pub fn has_failed(&self) -> bool {
         !self.errors.iter().all(exit::is_conflict)

@@ -4,6 +4,7 @@ use std::time::UNIX_EPOCH;
 
 use anyhow::{Context, Result};
 use keel_client::{Change, ChangesPage, DeletedPage, Earlier, Pick};
+use keel_proof::limits::CLOCK_TOLERANCE;
 use keel_proof::{Condition, Time, Version, VersionNumber};
 use serde_json::json;
 
@@ -33,7 +34,7 @@ pub struct Args {
     /// Bring back what was there at this time in UTC, as `keel log` shows times, or this long ago (90m, 2d).
     #[arg(long, value_name = "TIME", value_parser = moment)]
     at: Option<Time>,
-    /// Also delete the files that were not there at that time.
+    /// Also delete the files that were not there at that time, once every other file has come back.
     #[arg(long, requires_all = ["at", "recursive"])]
     delete: bool,
     /// Say what would be done, and change nothing.
@@ -56,20 +57,31 @@ pub async fn run(desk: &Desk, args: &Args) -> Result<()> {
         (true, None) => plan_deleted(desk, &folder).await?,
         (true, Some(moment)) => plan_folder(desk, &folder, moment, args.delete, &mut batch).await?,
     };
-    if args.dry_run {
-        desk.show(steps.iter().map(Step::describe))?;
-    } else {
-        batch
-            .run(
-                steps
-                    .iter()
-                    .map(|step| (step.old.as_ref().map_or(0, Version::size), step.apply(desk)))
-                    .collect(),
-            )
-            .await;
-        batch.summarize("restored")?;
+    let (restores, deletes): (Vec<_>, Vec<_>) = steps.into_iter().partition(|step| step.old.is_some());
+    carry_out(desk, &restores, "restored", args.dry_run, &mut batch).await?;
+    // A file that was moved since that time may be the only copy of a file that did not come back.
+    if !batch.has_errors() {
+        carry_out(desk, &deletes, "deleted", args.dry_run, &mut batch).await?;
+    } else if !deletes.is_empty() && !desk.json {
+        eprintln!("keel: nothing is deleted, because not every file can be brought back");
     }
     batch.finish()
+}
+
+/// `did` is the verb of the summary.
+async fn carry_out(
+    desk: &Desk,
+    steps: &[Step],
+    did: &str,
+    dry_run: bool,
+    batch: &mut Batch<'_>,
+) -> Result<()> {
+    if dry_run {
+        return desk.show(steps.iter().map(Step::describe));
+    }
+    let jobs = steps.iter().map(|step| (step.old.as_ref().map_or(0, Version::size), step.apply(desk)));
+    batch.run(jobs.collect()).await;
+    batch.summarize(did)
 }
 
 async fn plan_file(desk: &Desk, Args { address, version, at, .. }: &Args) -> Result<Step> {
@@ -117,6 +129,11 @@ async fn plan_folder(
     delete: bool,
     batch: &mut Batch<'_>,
 ) -> Result<Vec<Step>> {
+    if !desk.json {
+        // An age such as 2h would mean another moment in a second run.
+        let exact = humantime::format_rfc3339_micros(UNIX_EPOCH + moment.since(Time(0)));
+        eprintln!("keel: going back to {exact}");
+    }
     let (prefix, mut from) = (desk.key(folder).await?, Some(String::new()));
     let (mut steps, mut newer) = (Vec::new(), 0);
     while let Some(start) = from {
@@ -175,5 +192,8 @@ fn moment(text: &str) -> Result<Time, String> {
     let time = humantime::parse_rfc3339_weak(text).ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok());
     let time =
         Time(0) + time.ok_or("give a time in UTC such as 2027-03-01T09:00:00Z, or an age such as 2h")?;
+    if time > keel_net::now() + CLOCK_TOLERANCE {
+        return Err(format!("that is in the future; in UTC it is now {}", show::date(keel_net::now())));
+    }
     Ok(if text.contains('.') { time } else { Time(time.0 + 999_999) })
 }
