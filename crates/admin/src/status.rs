@@ -115,7 +115,9 @@ impl Status {
         let directory = operator.directory();
         let mut judge = Judge { operator, survey, holdings, asked, full_percent, findings: Vec::new() };
         let servers: Vec<_> = directory.servers.values().map(|server| judge.server(server)).collect();
-        judge.versions(&servers);
+        for text in mixed_versions(&servers) {
+            judge.find(Severity::Fine, false, None, text);
+        }
         let rings = survey
             .rings
             .values()
@@ -159,6 +161,22 @@ impl Status {
         self.findings.sort_by_key(|finding| std::cmp::Reverse(finding.severity));
         Self { verdict: self.verdict.max(severity), ..self }
     }
+}
+
+/// Names the servers that differ from most, which during an upgrade are those done first or those still to do.
+fn mixed_versions(servers: &[Machine]) -> Vec<String> {
+    let mut by_version = BTreeMap::<&str, Vec<&str>>::new();
+    for server in servers {
+        if let Some(version) = &server.claimed.version {
+            by_version.entry(version).or_default().push(&server.name);
+        }
+    }
+    let usual = by_version.iter().max_by_key(|(_, names)| names.len()).map_or("", |(version, _)| version);
+    by_version.remove(usual);
+    let describe = |(version, names): (&str, Vec<&str>)| {
+        format!("most servers run Keel {usual}, but these run {version}: {}", names.join(", "))
+    };
+    by_version.into_iter().map(describe).collect()
 }
 
 /// A server may lie, and its words will be shown on a terminal.
@@ -213,24 +231,6 @@ impl Judge<'_> {
                 disk_free_bytes: space.map(|space| space.free),
                 disk_used_percent,
             },
-        }
-    }
-
-    /// Names the servers that differ from most, which during an upgrade are those done first or those still to do.
-    fn versions(&mut self, servers: &[Machine]) {
-        let mut by_version = BTreeMap::<&str, Vec<&str>>::new();
-        for server in servers {
-            server
-                .claimed
-                .version
-                .iter()
-                .for_each(|version| by_version.entry(version).or_default().push(&server.name));
-        }
-        let usual = by_version.iter().max_by_key(|(_, names)| names.len()).map_or("", |(version, _)| version);
-        for (version, names) in by_version.iter().filter(|(version, _)| **version != usual) {
-            let text =
-                format!("most servers run Keel {usual}, but these run {version}: {}", names.join(", "));
-            self.find(Severity::Fine, false, None, text);
         }
     }
 
@@ -373,9 +373,31 @@ impl Judge<'_> {
 
 #[cfg(test)]
 mod tests {
+    use super::*;
+
+    #[test]
+    fn the_servers_whose_version_differs_from_most_are_named() {
+        let versions = [Some("0.1.1"), Some("0.1.0"), None, Some("0.1.0")];
+        let servers =
+            Vec::from_iter(["a", "b", "c", "d"].into_iter().zip(versions).map(|(name, version)| {
+                let version = version.map(String::from);
+                let claimed = MachineClaims { version, disk_free_bytes: None, disk_used_percent: None };
+                Machine {
+                    name: name.into(),
+                    site: name.into(),
+                    primary: true,
+                    seats: 0,
+                    answers: true,
+                    claimed,
+                }
+            }));
+        assert_eq!(mixed_versions(&servers), ["most servers run Keel 0.1.0, but these run 0.1.1: a"]);
+        assert!(mixed_versions(&servers[1..]).is_empty());
+    }
+
     #[test]
     fn a_servers_version_cannot_drive_a_terminal_or_fill_it() {
-        let shown = ["0.1.0-rc.1", "1\n\x1b[2J", &"9".repeat(9999)].map(super::harmless_version);
-        assert_eq!(shown, ["0.1.0-rc.1", "1---2J", &"9".repeat(super::VERSION_LENGTH)]);
+        let shown = ["0.1.0-rc.1", "1\n\x1b[2J", &"9".repeat(9999)].map(harmless_version);
+        assert_eq!(shown, ["0.1.0-rc.1", "1---2J", &"9".repeat(VERSION_LENGTH)]);
     }
 }
