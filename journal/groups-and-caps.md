@@ -56,3 +56,21 @@ That had a side effect, found on rereading: `GetBucketVersioning` had learnt of 
 The version at a moment is the newest one that is not later. That is wrong if a version in between has expired or been erased, since its
 time went with it. Numbers have no gaps, so the client can tell: it needs the very next number to be later than the moment. Otherwise it
 reports the file and leaves it alone.
+
+## What an attack on this code found
+
+A second person attacked the finished code. Each row has a test now.
+
+| attack | how it was found | what we do |
+|---|---|---|
+| Move a file, and restore its folder with `--delete` when the old name cannot come back. With `--keep-versions 0` the only copy was gone. | on a demo | Deletes come last, and only if nothing has failed, as in rsync. Refusing `--delete` only where no history is kept was the other option, but the copy would still be lost when its history expired. |
+| A manager adds an accomplice, and then removes the accomplice in the catalog alone. No list shows the accomplice, whose rights outlast the manager's dismissal. | by reading | `keel admin group` carries all of the group's memberships to every ring. |
+| Each invitation makes a version of the group's record, which outdated the order for the manager's dismissal while administrators signed it. The table above rejects a design for this very flaw. | by reading | The catalog notes the last version that an order wrote. Only a later order outdates an order. |
+| An invitation enrolled any key, held or not. A manager could name a guest's key, have the guest's saves shown under that name, and have the key revoked with it. | by reading | The key signs the invitation's ticket, as a voting key signs its server's identity. |
+| A group named `example.edu` lets its manager make up mail addresses, which are what administrators name users by. | by reading | A group's name has no dot. |
+| If a new ring had no quorum yet, `keel admin add` failed and asked to be run again. The second run founded no ring, so it carried no membership. | by reading | Every run carries them, and only to the rings that were added after the founding. |
+| `keel unshare` said "may no longer use" of a user who still had a group's right. | on a demo | It asks the ring, and says what is left. |
+
+We then ran a demo for 100 s, and every 6 s killed one primary and paused another for 3 s. Meanwhile a member was added or removed 112 times, a cap was raised and
+filled 354 times, and a folder was restored 42 times, with 26 runs of `restore` killed midway. Each of the three projects split. No removed member got in, no folder differed, and no cap
+was exceeded. Right after its split, a project showed 792 kB under a cap of 400 kB, because each half still counted the other's files. That was gone 3 s later.

@@ -3,9 +3,9 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use futures_util::future::{join_all, try_join_all};
 use keel_client::{Client, MissedRings, Pick, Recency, User};
-use keel_proof::catalog::{Invitation, Record, invitation_key, membership_key, user_key};
+use keel_proof::catalog::{Invitation, Record, invitation_key, membership_key};
 use keel_proof::group::Group;
-use keel_proof::{Command, Document, Key, Op, Order, ProjectId, PublicKey, RingId, Roster, SecretKey};
+use keel_proof::{Command, Document, Order, RingId, Roster, SecretKey};
 use keel_proof::{SiteId, Succession, Time};
 
 use crate::{Authority, Error, Operator, Remote};
@@ -53,8 +53,7 @@ impl Invite {
         user.client().follow(RingId::CATALOG, &self.catalog).map_err(keel_client::Error::Invalid)?;
         let bearer = user.client().user(SecretKey::from_seed(self.ticket));
         if user.enrolment(Recency::Fresh).await?.is_none() {
-            let request = bearer.prepare(Key::new(ProjectId::CATALOG, ""), Op::Enrol(user.key()))?;
-            bearer.submit(&request).await?.saved()?;
+            user.enrol(&bearer).await?;
         }
         if let Some(Record::Invitation(invitation)) =
             user.record(invitation_key(&bearer.key()), Recency::Fresh).await?
@@ -107,14 +106,5 @@ impl Operator<Remote> {
         let told = rings
             .map(async |founded| user.appoint(&founded.range).await.err().map(|error| (founded.ring, error)));
         Ok(join_all(told).await.into_iter().flatten().collect())
-    }
-
-    /// Brings a published revocation into every ring, which is when it takes effect there. Gives the rings
-    /// that did not take it.
-    pub async fn spread_revocation(
-        &self,
-        revoked: &PublicKey,
-    ) -> Result<Vec<(RingId, keel_client::Error)>, Error> {
-        Ok(self.user().spread(user_key(revoked)).await?)
     }
 }

@@ -49,9 +49,10 @@ impl Group {
         Self::key_of(&self.name)
     }
 
+    /// A group's name has no dot, so the `NAME@GROUP` of an invitee is never the mail address of another user.
     pub fn check(&self) -> Result<(), Invalid> {
-        is_plain_name(&self.name).then_some(()).ok_or(Invalid::Malformed(
-            "a group's name has 1 to 63 of a-z, 0-9, '.', '_' and '-', and starts with a letter or digit",
+        (is_plain_name(&self.name) && !self.name.contains('.')).then_some(()).ok_or(Invalid::Malformed(
+            "a group's name has 1 to 63 of a-z, 0-9, '_' and '-', and starts with a letter or digit",
         ))
     }
 

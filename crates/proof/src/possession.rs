@@ -1,13 +1,14 @@
-//! Proof of possession of a voting key.
+//! Proof of possession of a server's voting key, or of a new user's key.
 //!
 //! No two members of a ring may have the same voting key. Without this proof, a liar could name another server's new
-//! key as its own, and so keep that server out of the ring.
+//! key as its own, and so keep that server out of the ring. Likewise, an invitation's holder could enrol someone
+//! else's key, and so have that person's saves shown under the invitation's name.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{Hash, Invalid, PublicKey, SecretKey, Signature, Verified, Verifier};
 
-/// A voting key that a server offers to a ring, with that key's signature on the server's identity.
+/// A key, with its signature on the identity that offers it: a server's identity, or an invitation's ticket.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct OfferedKey {
     pub key: PublicKey,
@@ -15,24 +16,24 @@ pub struct OfferedKey {
 }
 
 impl OfferedKey {
-    pub fn new(voting: &SecretKey, identity: PublicKey) -> Self {
-        Self { key: voting.public(), proof: voting.sign(&digest(voting.public(), identity)) }
+    pub fn new(offered: &SecretKey, identity: PublicKey) -> Self {
+        Self { key: offered.public(), proof: offered.sign(&digest(offered.public(), identity)) }
     }
 }
 
-fn digest(voting: PublicKey, identity: PublicKey) -> Hash {
-    Hash::of("keel/possession/1", &(voting, identity))
+fn digest(offered: PublicKey, identity: PublicKey) -> Hash {
+    Hash::of("keel/possession/1", &(offered, identity))
 }
 
 impl Verifier {
-    /// Returns the offered key, if that key has signed this server's identity.
+    /// Returns the offered key, if that key has signed this identity.
     pub fn offered_key(
         &self,
         identity: PublicKey,
         offer: &OfferedKey,
     ) -> Result<Verified<PublicKey>, Invalid> {
         if offer.key.is_weak() {
-            return Err(Invalid::Malformed("anyone can sign for this voting key"));
+            return Err(Invalid::Malformed("anyone can sign for this key"));
         }
         self.signature(&offer.key, &digest(offer.key, identity), &offer.proof)?;
         Ok(Verified(offer.key))

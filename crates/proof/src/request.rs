@@ -72,8 +72,8 @@ pub enum Op {
         ring: RingId,
         successions: Vec<Succession>,
     },
-    /// Enrols this key as a user. The request is signed with an invitation's ticket.
-    Enrol(PublicKey),
+    /// Enrols this key as a user. The request is signed with an invitation's ticket, and the key has signed that ticket.
+    Enrol(OfferedKey),
     /// One attempt of an S3 operation.
     Call(Box<Call>),
     /// An owner changes these settings and no others, in the project's first ring.

@@ -13,10 +13,10 @@ use keel_proof::content::Content;
 use keel_proof::group::Membership;
 use keel_proof::limits::METADATA_BYTES;
 use keel_proof::map::MissingNode;
-use keel_proof::state::{Changes, State};
+use keel_proof::state::{Changes, Note, State};
 use keel_proof::{Administrators, Command, Condition, Directory, Key, Op, Order, ProjectId, PublicKey};
+use keel_proof::{OfferedKey, VersionNumber, encode};
 use keel_proof::{Refusal, Request, RequestId, RingId, RingPlan, Succession, Time, Version};
-use keel_proof::{VersionNumber, encode};
 
 use crate::execution::{Execution, Step, require};
 use crate::files::{Write, number_of};
@@ -84,8 +84,14 @@ impl Execution {
         require(rotation.as_ref().is_none_or(fits), Refusal::Invalid)?;
         let policy = Policy::published_by(&order.command).map(|_| Record::PolicyOrder(encode(order).into()));
         require(policy.as_ref().is_none_or(fits), Refusal::Invalid)?;
-        let mut records = records.iter().map(|(_, record)| record).chain(&rotation).chain(&policy);
-        records.try_for_each(|record| self.publish(id, request, record))
+        for record in records.iter().map(|(_, record)| record).chain(&rotation).chain(&policy) {
+            self.publish(id, request, record)?;
+            if let Record::Group(group) = record {
+                let version = number_of(self.state.latest(&record.key())?.as_ref());
+                self.state.set_note(Note::GroupOrder(group.key()), &version)?;
+            }
+        }
+        Ok(())
     }
 
     /// Succeeds, and writes nothing, if the catalog knows all this already.
@@ -120,12 +126,13 @@ impl Execution {
         Ok(())
     }
 
-    pub(crate) fn enrol(&mut self, id: RequestId, request: &Request, key: PublicKey) -> Step {
-        require(request.key.project == ProjectId::CATALOG && !key.is_weak(), Refusal::Invalid)?;
+    pub(crate) fn enrol(&mut self, id: RequestId, request: &Request, offer: &OfferedKey) -> Step {
+        require(request.key.project == ProjectId::CATALOG, Refusal::Invalid)?;
         let Some(Record::Invitation(invitation)) = self.record(&invitation_key(&request.author))? else {
             return Err(Refusal::Denied.into());
         };
         require(self.time <= invitation.expires, Refusal::Outdated)?;
+        let key = self.possessed_key(request, offer)?;
         // Or an invitation could rename a user, or undo a revocation.
         require(self.record(&user_key(&key))?.is_none(), Refusal::Denied)?;
         if let Some(inviter) = invitation.inviter {
@@ -166,7 +173,14 @@ impl Execution {
 
     fn check_publication(&self, order: &Order, replaces: VersionNumber, record: &Record) -> Step {
         // Numbers never restart, so an order applies once, in whatever request it is wrapped.
-        require(number_of(self.state.latest(&record.key())?.as_ref()) == replaces, Refusal::Outdated)?;
+        let latest = number_of(self.state.latest(&record.key())?.as_ref());
+        // A manager's invitations also make versions of a group's record. If those outdated an order, the manager
+        // could spoil each order for the manager's own dismissal while it is being signed.
+        let last_ordered = match record {
+            Record::Group(group) => self.state.note(Note::GroupOrder(group.key()))?.unwrap_or(latest),
+            _ => latest,
+        };
+        require((last_ordered..=latest).contains(&replaces), Refusal::Outdated)?;
         self.check_record(record)?;
         if let Record::Administrators(successors) = record {
             // Or a mistyped key could lock everyone out for good.

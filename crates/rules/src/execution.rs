@@ -198,7 +198,7 @@ impl Execution {
             Op::FollowCatalog(successions) => self.follow_catalog(successions)?,
             Op::Order(order) => self.obey(id, request, order)?,
             Op::Announce { ring, successions } => self.announce(id, request, *ring, successions)?,
-            Op::Enrol(key) => self.enrol(id, request, *key)?,
+            Op::Enrol(offer) => self.enrol(id, request, offer)?,
             Op::Invite(invitation) => self.invite(id, request, invitation)?,
             Op::SetMember(membership) => self.set_member(id, request, *membership)?,
             Op::Rekey { epoch, voting } => self.rekey(request, *epoch, voting)?,

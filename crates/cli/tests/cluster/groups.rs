@@ -1,9 +1,13 @@
 //! Groups and their managers, and the administrators' quotas.
 
-use keel_client::{Error, Recency};
+use keel_client::{Error, Profile, Recency};
+use keel_proof::group::{Group, Membership};
+use keel_proof::{Key, Op, ProjectId};
+use rustix::process::Signal;
 
-use crate::harness::Cluster;
+use crate::harness::{Cluster, eventually, succeeds};
 use crate::projects::Shell;
+use crate::site_by_site::Installation;
 
 /// Gives a script the commands `vera` and `ada`, each of which runs `keel` from a profile of its own.
 const PEOPLE: &str = r#"vera() { KEEL_HOME=$PWD/vera keel "$@"; }; ada() { KEEL_HOME=$PWD/ada keel "$@"; };"#;
@@ -26,11 +30,61 @@ fn a_managers_invitee_uses_every_ring_of_the_groups_project_until_removed() {
     assert_eq!(shell.json("project members demo", "name")[1], "@lab");
 
     // This copies her own right to the second ring, and must not copy the group's in its place.
-    shell.run("unshare demo ada@lab");
+    assert!(shell.run("unshare demo ada@lab").contains("may still write"));
     run("ada cat keel://demo/z; vera group remove lab ada@lab");
     for path in ["hello.txt", "z"] {
         assert!(fails(&format!("ada cat keel://demo/{path}")).contains("may not read"));
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn dismissing_a_manager_shuts_out_whoever_the_manager_removed_in_the_catalog_alone() {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    let run = |script: &str| shell.script(&format!("{PEOPLE} {script}"));
+    run("keel admin invite vera --yes; vera login vera.invite; keel admin group lab --manager vera --yes");
+    run("keel share demo @lab; vera group add lab vera");
+    let vera = Profile::open(shell.path("vera")).unwrap().connect().unwrap();
+    let left = Op::SetMember(Membership { group: Group::key_of("lab"), user: vera.key(), is_member: false });
+    vera.submit(&vera.prepare(Key::new(ProjectId::CATALOG, ""), left).unwrap())
+        .await
+        .unwrap()
+        .saved()
+        .unwrap();
+    assert_eq!(run("keel group members lab; vera ls keel://demo"), "hello.txt\n");
+
+    shell.run("admin group lab --dismiss vera --yes");
+    assert!(run("if vera ls keel://demo 2>&1; then exit 1; fi").contains("may not read"));
+}
+
+#[test]
+fn a_ring_that_had_no_quorum_when_it_was_founded_learns_the_memberships_from_the_next_add() {
+    let mut cluster = Installation::running();
+    succeeds(&mut cluster.order(&["invite", "una"]));
+    succeeds(&mut cluster.keel("una", &["login", "una.invite"]));
+    succeeds(&mut cluster.order(&["group", "lab", "--manager", "una", "--invitations", "1"]));
+    succeeds(&mut cluster.keel("una", &["group", "invite", "lab", "ada"]));
+    succeeds(&mut cluster.keel("ada", &["login", "ada@lab.invite"]));
+
+    // The new ring has seats at a, c, d and e. The old rings keep their quorums.
+    cluster.sites.push("e");
+    cluster.prepare("e-1", &[]);
+    cluster.stop("c-1", Signal::KILL);
+    eventually("the new ring is founded, and does not answer", || {
+        let output = cluster.order(&["add", "cluster.toml", "--timeout", "2"]).output().unwrap();
+        assert!(!output.status.success(), "{output:?}");
+        String::from_utf8_lossy(&output.stderr).contains("a new ring has not learnt")
+    });
+    // The request that these two still hold must not do the next run's job.
+    ["a-1", "d-1"].iter().for_each(|name| _ = cluster.stop(name, Signal::KILL));
+    ["a-1", "c-1", "d-1"].iter().for_each(|name| cluster.start(name));
+    cluster.install("e-1");
+    cluster.await_all_well();
+    succeeds(&mut cluster.order(&["add", "cluster.toml"]));
+
+    succeeds(&mut cluster.keel("una", &["project", "create", "new", "--home", "e"]));
+    succeeds(&mut cluster.keel("una", &["share", "new", "@lab"]));
+    succeeds(&mut cluster.keel("ada", &["ls", "keel://new"]));
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -67,10 +67,15 @@ impl User {
 
     /// Brings the catalog's record at this key, a membership or a revocation, into every other ring.
     pub async fn spread(&self, record: Key) -> Result<MissedRings, Error> {
-        let (fact, ()) = tokio::try_join!(self.prove(record, Recency::Fresh), self.client.refresh_layout())?;
-        let directory = self.client.directory();
-        let rings = directory.rings.values().filter(|founded| founded.ring != RingId::CATALOG);
-        let imports = rings.map(|founded| {
+        self.client.refresh_layout().await?;
+        self.spread_to(record, &Vec::from_iter(self.client.directory().rings.keys().copied())).await
+    }
+
+    /// Brings the catalog's record at this key into these founded rings, and all that have split from them.
+    pub async fn spread_to(&self, record: Key, rings: &[RingId]) -> Result<MissedRings, Error> {
+        let (fact, directory) = (self.prove(record, Recency::Fresh).await?, self.client.directory());
+        let rings = rings.iter().filter(|ring| **ring != RingId::CATALOG);
+        let imports = rings.filter_map(|ring| directory.rings.get(ring)).map(|founded| {
             let fact = fact.clone();
             async move { self.import(fact, &founded.range).await.err().map(|error| (founded.ring, error)) }
         });

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use futures_util::{StreamExt, stream};
 use keel_proof::catalog::{Record, group_key, user_key};
-use keel_proof::{Invalid, ProjectId, PublicKey, Right};
+use keel_proof::{Invalid, Key, OfferedKey, Op, ProjectId, PublicKey, Right};
 
 use super::User;
 use crate::{Error, Recency, Role, printable};
@@ -83,6 +83,12 @@ impl fmt::Display for Identity {
 }
 
 impl User {
+    /// Enrols this user under the name in an invitation. `bearer` signs with that invitation's ticket.
+    pub async fn enrol(&self, bearer: &User) -> Result<(), Error> {
+        let op = Op::Enrol(OfferedKey::new(self.session.secret(), bearer.key()));
+        bearer.submit(&bearer.prepare(Key::new(ProjectId::CATALOG, ""), op)?).await?.saved().map(drop)
+    }
+
     /// Has an entry for each of the keys.
     pub async fn identities(
         &self,
@@ -107,7 +113,7 @@ impl User {
                 self.record(user_key(&key), recency),
                 self.record(group_key(&key), recency)
             )? {
-                // An invitation can enrol a key without holding it, so a user's record must not hide a group.
+                // The administrators can publish a user's record for any key, and that must not hide a group.
                 (_, Some(Record::Group(group))) => return Ok(IdentityKind::Group { name: group.name }),
                 (Some(Record::User(user)), _) => {
                     return Ok(IdentityKind::User { name: user.name, revoked: user.revoked });

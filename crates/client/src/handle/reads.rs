@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use keel_proof::limits::PAGE_ITEMS;
-use keel_proof::{Found, Key, Listed, ProjectId, Query, Right, Version, VersionNumber};
+use keel_proof::{Found, Key, Listed, ProjectId, PublicKey, Query, Right, Version, VersionNumber};
 use keel_wire::tree::Span;
 
 use super::User;
@@ -170,7 +170,18 @@ impl User {
 
     /// This user's own right in a project.
     pub async fn right(&self, project: ProjectId, recency: Recency) -> Result<Option<Right>, Error> {
-        match self.ask(&Key::new(project, ""), Query::Right(project, self.key()), None, recency).await {
+        self.right_of(self.key(), project, recency).await
+    }
+
+    /// A user's right in the project's first ring, whether it is the user's own or a group's. It is `None` also if
+    /// the user who asks may not read the project.
+    pub async fn right_of(
+        &self,
+        user: PublicKey,
+        project: ProjectId,
+        recency: Recency,
+    ) -> Result<Option<Right>, Error> {
+        match self.ask(&Key::new(project, ""), Query::Right(project, user), None, recency).await {
             Ok((Reading { found: Found::Right(right), .. }, _)) => Ok(right),
             Ok(_) => unreachable!("a right was looked up"),
             Err(Error::Denied) => Ok(None),

@@ -20,7 +20,7 @@
 //! Rights have a section of their own because a stranger is shown the proof that they have none.
 
 use crate::upload::UploadId;
-use crate::{ProjectId, RequestKey, ServerId, Time, VersionNumber};
+use crate::{ProjectId, PublicKey, RequestKey, ServerId, Time, VersionNumber};
 
 pub(super) const RING: &[u8] = &[0];
 pub(super) const OUTCOMES: &[u8] = &[1];
@@ -76,6 +76,8 @@ pub enum Note {
     Balancer,
     /// The time of the catalog's head that proved the last decision that the ring obeyed.
     LastDecision,
+    /// In the catalog: the last version of a group's record that the administrators published.
+    GroupOrder(PublicKey),
 }
 
 pub(super) fn section(project: ProjectId, part: Part) -> [u8; 18] {
@@ -167,6 +169,7 @@ mod tests {
             Observation(ServerId(9)),
             Balancer,
             LastDecision,
+            GroupOrder(PublicKey([9; 32])),
         ] {
             let pinned = match note {
                 Catalog => vec![0],
@@ -179,6 +182,7 @@ mod tests {
                 Observation(_) => vec![7, 9, 0, 0, 0],
                 Balancer => vec![8],
                 LastDecision => vec![9],
+                GroupOrder(_) => [&[10][..], &[9; 32]].concat(),
             };
             assert_eq!(crate::encode(&note), pinned);
         }

@@ -75,7 +75,7 @@ fn a_manager_invites_no_more_users_than_were_allowed_and_they_join_the_group() {
         TICKETS.map(|ticket| catalog.invite(MANAGER, ticket)),
         [DONE, DONE, Outcome::Refused(Refusal::Quota)]
     );
-    assert_eq!(catalog.ask_catalog(TICKETS[0], Op::Enrol(public(NEWCOMER))), DONE);
+    assert_eq!(catalog.ask_catalog(TICKETS[0], Op::Enrol(offer(NEWCOMER, TICKETS[0]))), DONE);
     let mut ring = Ring::with_project();
     ring.share_with_lab(Right::Read);
     assert_eq!(ring.import(catalog.fact(&Record::Membership(membership(NEWCOMER, true)))), DONE);
@@ -110,8 +110,32 @@ fn a_dismissed_or_revoked_manager_has_no_say_and_no_open_invitation() {
         assert_eq!([catalog.invite(MANAGER, TICKETS[0]), catalog.publish(&[change])], [DONE; 2]);
         assert_eq!(catalog.invite(MANAGER, TICKETS[1]), DENIED);
         assert_eq!(catalog.ask_catalog(MANAGER, Op::SetMember(membership(GUEST, true))), DENIED);
-        assert_eq!(catalog.ask_catalog(TICKETS[0], Op::Enrol(public(NEWCOMER))), DENIED);
+        assert_eq!(catalog.ask_catalog(TICKETS[0], Op::Enrol(offer(NEWCOMER, TICKETS[0]))), DENIED);
     }
+}
+
+#[test]
+fn an_invitation_enrols_only_a_key_that_agrees_to_it() {
+    let mut catalog = Ring::with_lab();
+    assert_eq!(catalog.invite(MANAGER, TICKETS[0]), DONE);
+    let someone_elses = OfferedKey { key: public(NEWCOMER), ..offer(MANAGER, TICKETS[0]) };
+    let offers = [someone_elses, offer(NEWCOMER, TICKETS[1]), offer(NEWCOMER, TICKETS[0])];
+    assert_eq!(offers.map(|it| catalog.ask_catalog(TICKETS[0], Op::Enrol(it))), [INVALID, INVALID, DONE]);
+}
+
+#[test]
+fn a_managers_invitations_outdate_no_order_and_an_order_still_applies_once() {
+    let mut catalog = Ring::with_lab();
+    let [dismissal, renewal] = [[(1, lab(&[], 0))], [(2, lab(&[MANAGER], 9))]];
+    assert_eq!([catalog.invite(MANAGER, TICKETS[0]), catalog.publish(&dismissal)], [DONE; 2]);
+    assert_eq!([catalog.publish(&dismissal), catalog.publish(&renewal)], [OUTDATED; 2]);
+    assert_eq!(catalog.invite(MANAGER, TICKETS[1]), DENIED);
+}
+
+#[test]
+fn no_group_is_named_like_a_mail_domain() {
+    let group = Group { name: "example.edu".into(), managers: [public(MANAGER)].into(), invitations: 1 };
+    assert_eq!(Ring::catalog().publish(&[(0, Record::Group(group))]), INVALID);
 }
 
 #[test]

@@ -35,7 +35,7 @@ fn requests(pins: &mut Pins) {
         Op::Join { mandate: mandate(), epoch: EPOCH, voting: OFFER },
         Op::FollowCatalog(successions()),
         Op::Announce { ring: RING, successions: successions() },
-        Op::Enrol(USER),
+        Op::Enrol(OFFER),
         Op::Call(Box::new(Call { token: Some(HASH), alias: Some(HASH), action: Action::Cancel })),
         Op::Configure(vec![Setting::Quota(Some(1))]),
         Op::Erase(NUMBER),

@@ -5,6 +5,7 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use keel_client::{Error, Recency};
 use keel_proof::catalog::Record;
 use keel_proof::group::Group;
+use keel_proof::{PublicKey, RingId};
 
 use super::console::Console;
 use super::words;
@@ -15,6 +16,7 @@ const SPREAD_AT_ONCE: usize = 16;
 /// Create or change a group, such as a lab. Its managers add and remove members, and invite new users.
 #[derive(clap::Args)]
 #[command(after_help = "A manager can join the group, and so use every project that is shared with it.
+This command also tells every ring who is in the group, in case a manager's change has missed a ring.
 
 Examples:
   keel admin group ocean-lab --manager vera --invitations 50
@@ -34,10 +36,12 @@ pub struct Args {
 }
 
 pub async fn run(console: &Console, args: &Args) -> Result<()> {
-    let mut group = match console.desk.user.group(&args.name).await {
-        Err(Error::NotFound(_)) => Group { name: args.name.clone(), managers: [].into(), invitations: 0 },
-        found => found?,
+    let before = match console.desk.user.group(&args.name).await {
+        Err(Error::NotFound(_)) => None,
+        found => Some(found?),
     };
+    let mut group =
+        before.clone().unwrap_or(Group { name: args.name.clone(), managers: [].into(), invitations: 0 });
     for name in &args.dismiss {
         group.managers.remove(&console.person(name).await?);
     }
@@ -45,19 +49,28 @@ pub async fn run(console: &Console, args: &Args) -> Result<()> {
         group.managers.insert(console.person(name).await?);
     }
     group.invitations = args.invitations.unwrap_or(group.invitations);
-    let record = Record::Group(group);
-    say!("{}", words::record(console.directory(), &record));
-    console.confirm("Go ahead?")?;
-    console.operator.publish(&console.keyring, vec![record]).await?;
+    if before.as_ref() == Some(&group) {
+        say!("The group's managers and invitations stay as they are.");
+    } else {
+        let record = Record::Group(group.clone());
+        say!("{}", words::record(console.directory(), &record));
+        console.confirm("Go ahead?")?;
+        console.operator.publish(&console.keyring, vec![record]).await?;
+    }
+    // A manager may have removed a member in the catalog alone. That member is listed nowhere, and keeps every right.
+    let rings = Vec::from_iter(console.desk.user.client().directory().rings.keys().copied());
+    spread_memberships(console, Some(group.key()), &rings).await?;
     say!("Done. Owners can share with @{}, and its managers use `keel group`.", args.name);
     console.desk.remember()
 }
 
-/// For new rings. They need the memberships that have ended too, or a former member could show them an old proof.
-pub async fn spread_all_memberships(console: &Console) -> Result<()> {
+/// Brings the memberships of one group, or of all, into these founded rings. The rings need the memberships that have
+/// ended too, or a former member could show them an old proof.
+pub async fn spread_memberships(console: &Console, group: Option<PublicKey>, rings: &[RingId]) -> Result<()> {
     let user = &console.desk.user;
-    let memberships = stream::iter(user.memberships(None, Recency::Fresh).await?);
-    let spread =
-        async |membership| require_all_rings(user.spread(Record::Membership(membership).key()).await?);
+    let memberships = stream::iter(user.memberships(group, Recency::Fresh).await?);
+    let spread = async |membership| {
+        require_all_rings(user.spread_to(Record::Membership(membership).key(), rings).await?)
+    };
     memberships.map(spread).buffer_unordered(SPREAD_AT_ONCE).try_collect().await
 }

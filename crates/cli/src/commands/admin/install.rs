@@ -13,7 +13,7 @@ use keel_server::Folder;
 
 use super::blueprint::{Blueprint, Keys, Numbered};
 use super::console::Console;
-use super::{files, users, words};
+use super::{files, groups, users, words};
 
 const UNIT: &str = include_str!("keel.service");
 
@@ -109,9 +109,18 @@ pub async fn add(console: &Console, args: &Files) -> Result<()> {
         equip(&blueprint, &new, server, &args.out)?;
         say!("Copy the files in {} to {}, and start it.", args.out.join(&server.name).display(), server.name);
     }
-    if !rings.is_empty() {
-        users::spread_all_revocations(console).await?;
-        super::groups::spread_all_memberships(console).await?;
+    // Also for rings that an earlier run founded, since those rings may have had no quorum then.
+    let is_added = |ring: &RingId| !old.founding.rings.iter().any(|plan| plan.ring == *ring);
+    let added = Vec::from_iter(new.rings.keys().copied().filter(is_added));
+    if !added.is_empty() {
+        let spread = async {
+            users::spread_all_revocations(console, &added).await?;
+            groups::spread_memberships(console, None, &added).await
+        };
+        spread.await.context(
+            "a new ring has not learnt who is revoked and who is in which group; start its servers, and run this \
+             command again",
+        )?;
     }
     say!("The cluster lists all that the file does. `keel admin rebalance` gives new primaries their share.");
     Ok(())

@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use keel_client::Recency;
-use keel_proof::catalog::{Record, User};
-use keel_proof::{Document, PublicKey};
+use keel_proof::catalog::{Record, User, user_key};
+use keel_proof::{Document, PublicKey, RingId};
 use serde_json::json;
 
 use super::console::Console;
@@ -128,16 +128,20 @@ pub async fn set_owner(console: &Console, args: &SetOwner) -> Result<()> {
     console.desk.remember()
 }
 
-/// For rings that were founded after them.
-pub async fn spread_all_revocations(console: &Console) -> Result<()> {
-    let revoked: Vec<_> = everyone(console).await?.into_iter().filter(|user| user.revoked).collect();
-    spread(console, &revoked).await
+/// For rings that were founded after the revocations.
+pub async fn spread_all_revocations(console: &Console, rings: &[RingId]) -> Result<()> {
+    for user in everyone(console).await?.iter().filter(|user| user.revoked) {
+        if let Some((ring, error)) = console.desk.user.spread_to(user_key(&user.key), rings).await?.pop() {
+            return Err(error).context(words::ring(console.directory(), ring));
+        }
+    }
+    Ok(())
 }
 
 async fn spread(console: &Console, users: &[User]) -> Result<()> {
     let mut open = Vec::new();
     for User { key, .. } in users {
-        for (ring, error) in console.operator.spread_revocation(key).await? {
+        for (ring, error) in console.desk.user.spread(user_key(key)).await? {
             eprintln!("keel: {}: {error}", words::ring(console.directory(), ring));
             open.push(format!("`keel admin revoke {key}`"));
         }

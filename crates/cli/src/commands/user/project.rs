@@ -85,6 +85,10 @@ pub async fn run(desk: &Desk, command: &Command) -> Result<()> {
 async fn create(desk: &Desk, Create { name, home, faults, private, recovery_key }: &Create) -> Result<()> {
     recovery_key.as_deref().map_or(Ok(()), private::require_unused)?;
     let client = desk.user.client();
+    // The site may have joined since this profile last read the layout.
+    if home.as_ref().is_some_and(|name| client.directory().site_named(name).is_none()) {
+        client.refresh_layout().await?;
+    }
     let directory = client.directory();
     let home = home.as_ref().map_or(Ok(client.site()), |name| site_named(&directory, name))?;
     let faults = faults.unwrap_or(directory.usual_faults(home));

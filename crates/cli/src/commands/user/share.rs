@@ -1,7 +1,7 @@
 //! `keel share`, `keel unshare` and `keel project members`
 
 use anyhow::Result;
-use keel_client::{Access, Error};
+use keel_client::{Access, Error, Recency};
 use keel_proof::{Refusal, Right};
 use serde_json::json;
 
@@ -90,6 +90,16 @@ async fn grant(desk: &Desk, target: &Target, right: Option<Right>, effect: &str)
         Line { text: format!("{} {effect} keel://{}", printable(&target.user), project.name), json };
     if is_private {
         private::after_grant(desk, &project, right, &mut line).await?;
+    } else if let Ok(Some(kept)) = desk.user.right_of(key, project.id, Recency::NEVER_BACKWARD).await
+        && Some(kept) > right
+    {
+        let (user, kept) = (printable(&target.user), format!("{kept:?}").to_lowercase());
+        line.text = format!(
+            "{user}'s own right has changed, but {user} may still {kept} keel://{} as a member of a group; see \
+             `keel project members` and `keel group members`",
+            project.name
+        );
+        line.json["right_through_group"] = kept.into();
     }
     desk.show([line])
 }
