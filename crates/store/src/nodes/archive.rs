@@ -184,15 +184,17 @@ impl Archive {
         }
     }
 
-    pub fn delete(&self, number: u32) -> io::Result<()> {
-        for labels in self.table(number)?.labels.chunks(PLACES_AT_ONCE) {
+    /// Gives the tags of the nodes that the archive now lacks.
+    pub fn delete(&self, number: u32) -> io::Result<Vec<Tag>> {
+        let Table { labels, .. } = self.table(number)?;
+        for labels in labels.chunks(PLACES_AT_ONCE) {
             let mut places = self.places.write();
             labels.iter().for_each(|label| _ = places.remove(&(*label, number)));
         }
         self.segments.lock().remove(&number);
         segment::remove(&self.path(number))?;
         self.files.readers.remove(&number);
-        Ok(())
+        Ok(labels.iter().map(|label| label.tag).filter(|tag| self.places_of(*tag).is_empty()).collect())
     }
 
     pub fn delete_all(&self) -> io::Result<()> {

@@ -126,8 +126,14 @@ impl Progress {
             let is_crowded = archive.retired_bytes() > (archive.bytes() / 4).max(GRACE_BYTES);
             (since.elapsed() >= grace || is_crowded) && *checkpoint + GRACE_CHECKPOINTS <= self.checkpoints
         };
+        let mut deleted = Vec::new();
         while let Some((number, ..)) = self.retired.pop_front_if(is_spent) {
-            archive.delete(number)?;
+            deleted.extend(archive.delete(number)?);
+        }
+        // ⚠ A reader of an older state may have cached them again, and a copy takes any node that it can read for stored.
+        if !deleted.is_empty() {
+            deleted.sort_unstable();
+            nodes.evict(ring, |node| deleted.binary_search(&Tag::of(&node.hash())).is_ok());
         }
         Ok(())
     }

@@ -141,6 +141,7 @@ fn a_process_that_is_killed_while_it_collects_loses_nothing_that_it_needs() {
         height = synced.find(|height| *height >= goal).expect("the victim lives until it is killed");
         std::thread::sleep(Duration::from_millis(3 * round));
         victim.kill().and_then(|()| victim.wait()).unwrap();
+        height = synced.last().unwrap_or(height);
 
         let copy = copy_of(&server);
         let running = copy.start();
@@ -152,4 +153,8 @@ fn a_process_that_is_killed_while_it_collects_loses_nothing_that_it_needs() {
         }
     }
     assert!(!server.path("packs/0000000001").exists(), "no pack was ever rewritten");
+    assert!(
+        !server.path(&format!("nodes/{:010}/0000000001", RING.0)).exists(),
+        "no segment was ever collected"
+    );
 }

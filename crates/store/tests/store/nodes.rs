@@ -27,6 +27,15 @@ fn server_with(grace: Duration) -> Server {
     server
 }
 
+/// The collector has a thread of its own, but checkpoints wait for it once it is a few behind. Empty checkpoints count
+/// towards no grace.
+fn wait_for_the_collector(running: &Running) {
+    for _ in 0..32 {
+        running.store.checkpoint(Part::Tree, Ticket(1), Vec::new());
+        running.completions.recv().unwrap();
+    }
+}
+
 /// Checkpoints a state for each height, in which a scattered tenth of the files is new. Gives the roots.
 fn churn(server: &Server, running: &Running, heights: std::ops::Range<u64>) -> Vec<Hash> {
     let first = || saved(&State::empty(running.store.disk().nodes(RING)), 0..FILES);
@@ -77,6 +86,27 @@ fn dead_nodes_leave_a_cache_that_has_room_for_them() {
     assert!(size_of_state(&running, roots[5]).is_none() && size_of_state(&running, roots[49]).is_some());
 }
 
+/// A copy does not fetch a node that it can read. After a recovery that goes back, it may need such a dead one.
+#[test]
+fn a_node_that_was_read_in_its_grace_leaves_the_cache_with_its_segment() {
+    let mut server = Server::new(Role::Secondary);
+    (server.config.node_grace, server.config.memory_bytes) = (Duration::ZERO, 1 << 30);
+    let running = server.start();
+    let old = saved(&State::empty(running.store.disk().nodes(RING)), 0..4 * FILES);
+    let new = saved(&old, 0..4 * FILES);
+    running.checkpoint(server.certify(1, &old));
+    running.checkpoint(server.certify(2, &new));
+    wait_for_the_collector(&running);
+    let root = old.root();
+    assert!(size_of_state(&running, root).is_some());
+
+    (3..6).for_each(|height| running.checkpoint(server.certify(height, &new)));
+    wait_for_the_collector(&running);
+    let while_running = size_of_state(&running, root);
+    drop((running, old, new));
+    assert_eq!((while_running, size_of_state(&server.start(), root)), (None, None));
+}
+
 #[test]
 fn a_recovery_that_goes_back_brings_dead_nodes_to_life() {
     let server = server_with(Duration::ZERO);
@@ -87,6 +117,7 @@ fn a_recovery_that_goes_back_brings_dead_nodes_to_life() {
     // This retires the first nodes, which are due to go two checkpoints later.
     let lost = saved(&kept, 0..4 * FILES);
     running.checkpoint(server.certify(100, &lost));
+    wait_for_the_collector(&running);
 
     // A copy finds every node on the disk, and so fetches none.
     let (lineage, root) = (server.recover(&last), kept.root());
@@ -155,14 +186,13 @@ fn a_copy_under_way_is_spared_and_what_its_middle_rounds_fetched_goes_in_the_end
         let nodes = theirs.map().unflushed().iter().map(|node| (node.hash(), node.bytes().clone())).collect();
         running.store.write(Part::Tree, Write::Nodes(RING, nodes));
         running.checkpoint(server.certify(1, &ours));
+        wait_for_the_collector(&running);
         roots.push(theirs.root());
     }
     assert!(roots.iter().all(|root| size_of_state(&running, *root).is_some()));
     let copied = State::stored(theirs.root(), running.store.disk().nodes(RING));
     (2..8).for_each(|height| running.checkpoint(server.certify(height, &copied)));
-    // Stopping the store lets the collector finish.
-    drop((running, ours, theirs, copied));
-    let running = server.start();
+    wait_for_the_collector(&running);
     assert!(size_of_state(&running, roots[1]).is_none() && size_of_state(&running, roots[5]).is_some());
 }
 
