@@ -1,11 +1,12 @@
-//! Restarts: those that storms once broke on (see `journal/bugs-found.md`), and those with a cold disk.
+//! Restarts: those that storms once broke on (see `journal/bugs-found.md`), those with a cold disk, and those
+//! under a heavy load.
 
 use std::time::Duration;
 
 use keel_client::core::Recency;
 use keel_machine::RareEvent;
-use keel_proof::{Condition, ServerId};
-use keel_sim::{Ask, Damage, Detail, Shape, Sim};
+use keel_proof::{Condition, RingId, ServerId};
+use keel_sim::{Ask, Capacity, Damage, Detail, Shape, Sim};
 
 fn start_and_vote(sim: &mut Sim, server: ServerId) {
     sim.start(server);
@@ -86,4 +87,63 @@ fn saves_reads_and_catching_up_do_not_wait_for_a_cold_disk() {
     assert!(misses.iter().all(|misses| misses.stalls <= 30), "{misses:?}");
     assert!(misses[..4].iter().all(|misses| misses.prefetched > 50), "{misses:?}");
     assert_eq!(sim.check(), Ok(()));
+}
+
+const FAR: ServerId = ServerId(3);
+
+/// Three members are 10 ms apart, and [`FAR`] is 90 ms from them. Each has a link of 1 Gbit/s.
+fn with_a_far_member() -> Sim {
+    let round_trips_ms = Some(vec![vec![], vec![10], vec![10, 10], vec![90, 90, 90]]);
+    let links = Some(Capacity { primary_mbit_s: Some(1000), ..Capacity::default() });
+    let shape = Shape { round_trips_ms, links, secondaries: Vec::new(), ..Shape::tolerating(1) };
+    let mut sim = Sim::new(0, shape, Detail::Faults);
+    sim.run_for(Duration::from_secs(3));
+    sim
+}
+
+/// Saves 28 MB a second, in content that rides with the blocks, for this long or until `is_done`. Tells whether it is.
+fn save_heavily(sim: &mut Sim, limit: Duration, is_done: impl Fn(&Sim) -> bool) -> bool {
+    let until = sim.now() + limit;
+    while sim.now() < until && !is_done(sim) {
+        let mut content = vec![0; 56_000];
+        content[..16].copy_from_slice(&sim.now().as_micros().to_le_bytes());
+        let file = sim.file(&format!("file{}", sim.now().as_millis() % 1000));
+        sim.ask(1, Ask::Save(file, content.into(), Condition::Always));
+        sim.run_for(Duration::from_millis(2));
+    }
+    is_done(sim)
+}
+
+/// Under the load, [`FAR`] comes within half a second's blocks of the leader, and votes.
+fn assert_catches_up(sim: &mut Sim, limit: Duration) {
+    let height = |sim: &Sim, server| sim.final_position(server, RingId(1)).height.0;
+    assert!(save_heavily(sim, limit, |sim| height(sim, FAR) + 100 > height(sim, ServerId(1))));
+    let level = sim.now();
+    assert!(save_heavily(sim, Duration::from_secs(2), |sim| sim.has_voted_since(FAR, level)));
+    assert_eq!(sim.check_servers(), Ok(()));
+}
+
+/// It misses more than its memory for waiting blocks can hold.
+#[test]
+fn a_far_member_that_restarts_catches_up_with_a_busy_ring_without_a_copy() {
+    let mut sim = with_a_far_member();
+    sim.kill(FAR);
+    save_heavily(&mut sim, Duration::from_millis(2500), |_| false);
+    sim.start(FAR);
+    assert_catches_up(&mut sim, Duration::from_secs(5));
+    assert_eq!(sim.rare.get(&RareEvent::CopiedState), None);
+}
+
+#[test]
+fn one_copy_brings_a_far_member_back_to_a_busy_ring() {
+    let mut sim = with_a_far_member();
+    sim.kill(FAR);
+    for nth in 0..80 {
+        sim.call(1, Ask::Save(sim.file("file"), vec![nth].into(), Condition::Always));
+        sim.run_for(Duration::from_millis(200));
+    }
+    save_heavily(&mut sim, Duration::from_millis(500), |_| false);
+    sim.start(FAR);
+    assert_catches_up(&mut sim, Duration::from_secs(10));
+    assert_eq!(sim.rare.get(&RareEvent::CopiedState), Some(&1));
 }

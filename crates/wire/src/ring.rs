@@ -98,6 +98,17 @@ pub enum ToMember {
     Holding(Vec<RequestKey>),
     /// From the leader: forward these requests, which it lacks and has room for.
     Wanted(Vec<RequestKey>),
+    /// Asks for the final blocks higher than `above`, to about the height `up_to`.
+    FetchRange {
+        above: Height,
+        up_to: Height,
+    },
+    /// Oldest first, with the certificate of the last. Empty if the sender does not have the first.
+    Range {
+        above: Height,
+        parcels: Vec<Parcel>,
+        certificate: Option<Certificate>,
+    },
 }
 
 /// A block, with one blob for each entry: its inline content, or empty if it has none or was not saved.
@@ -182,12 +193,15 @@ impl ToMember {
         match self {
             Self::Propose { parcel, .. } => parcel.content_bytes(),
             Self::Forward { update, .. } => update.content.len(),
-            Self::Fetched { parcels, .. } => parcels.iter().map(Parcel::content_bytes).sum(),
+            Self::Fetched { parcels, .. } | Self::Range { parcels, .. } => {
+                parcels.iter().map(Parcel::content_bytes).sum()
+            }
             Self::Vote(_)
             | Self::Complain(_)
             | Self::ViewChange { .. }
             | Self::NewView(_)
             | Self::Fetch { .. }
+            | Self::FetchRange { .. }
             | Self::Inquire { .. }
             | Self::Standing(_)
             | Self::Hearsay(_)
@@ -217,7 +231,7 @@ impl ToRing {
             Self::Member { message: ToMember::Propose { .. } | ToMember::Forward { .. }, .. } => {
                 Lane::Batches
             }
-            Self::Member { message: ToMember::Fetched { .. }, .. } => Lane::Bulk,
+            Self::Member { message: ToMember::Fetched { .. } | ToMember::Range { .. }, .. } => Lane::Bulk,
             Self::Member { .. } | Self::Attest { .. } | Self::Pulse(..) => Lane::Votes,
         }
     }

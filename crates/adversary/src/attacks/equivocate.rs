@@ -74,7 +74,7 @@ impl Tactic for Equivocate {
             }
             _ if !on_second_side => return shield_accomplice(scene, message),
             // These messages would show the second side the first chain.
-            ToMember::Vote(_) | ToMember::Standing(_) | ToMember::Fetched { .. }
+            ToMember::Vote(_) | ToMember::Standing(_) | ToMember::Fetched { .. } | ToMember::Range { .. }
                 if scene.led_by_accomplice(ring) && self.backed.contains_key(&ring) =>
             {
                 return None;

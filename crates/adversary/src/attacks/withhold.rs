@@ -50,7 +50,8 @@ pub(super) struct Starve;
 
 impl Tactic for Starve {
     fn outgoing(&mut self, scene: &mut Scene, to: Peer, message: Message) -> Option<Message> {
-        if let Some((ring, ToMember::Propose { .. } | ToMember::Fetched { .. })) = between_members(&message)
+        if let Some((ring, ToMember::Propose { .. } | ToMember::Fetched { .. } | ToMember::Range { .. })) =
+            between_members(&message)
             && scene.led_by_accomplice(ring)
             && let Some(committee) = scene.insider.committee(ring)
             && scene.victims(ring).iter().take(committee.faults()).any(|victim| Peer::Server(*victim) == to)

@@ -134,8 +134,8 @@ fn to_member(member: Sender, message: &ToMember) -> Row {
         | ToMember::Wanted(_)
         | ToMember::Evidence(_) => from(member, SMALL),
         ToMember::Forward { .. } => from(Primary, SMALL),
-        ToMember::Fetch { .. } => from(Primary, SMALL).asks(Blocks),
-        ToMember::Fetched { .. } => from(Primary, LARGE).answers(Blocks),
+        ToMember::Fetch { .. } | ToMember::FetchRange { .. } => from(Primary, SMALL).asks(Blocks),
+        ToMember::Fetched { .. } | ToMember::Range { .. } => from(Primary, LARGE).answers(Blocks),
         ToMember::Inquire { .. } => from(Primary, SMALL).asks(Standing).causes(A_CERTIFICATE),
         ToMember::Standing(_) => from(Primary, LARGE).answers(Standing),
     }

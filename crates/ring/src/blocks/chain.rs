@@ -5,6 +5,7 @@
 //! candidate may become the base of a view.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::ops::Bound::{Excluded, Unbounded};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -13,6 +14,7 @@ use keel_proof::{Block, Certificate, Hash, Height, Quorum, Verified, View};
 use keel_rules::Executed;
 
 use super::Tip;
+use super::orphans::bytes_with_content;
 
 /// How long final blocks are kept in memory. A member that is further behind must copy a whole state.
 pub(crate) const RECENT: Duration = Duration::from_secs(15);
@@ -26,7 +28,8 @@ const RECENT_WEIGHT: usize = 128 * 1024 * 1024;
 /// The most bytes that the recent blocks of all a server's rings may take, since one user can keep every ring busy.
 const ALL_RECENT_WEIGHT: usize = RECENT_WEIGHT * 3 / 2;
 
-/// The bytes of memory that an entry takes beyond its encoding. A block's own overhead counts as four entries.
+/// The bytes of memory that an entry takes beyond its encoding. A block's own overhead counts as four entries, and its
+/// certificate as two.
 const ENTRY_OVERHEAD: usize = 1024;
 
 /// An executed block, with the state that it leads to.
@@ -57,6 +60,8 @@ pub(crate) struct Chain {
     /// The hash and weight of each recent block, oldest first.
     recent_order: VecDeque<(Hash, usize)>,
     recent_weight: usize,
+    /// The certificates that made the recent blocks final.
+    recent_certificates: BTreeMap<Height, Verified<Certificate>>,
 }
 
 /// Drops recent blocks from whichever ring keeps the most, until all the rings fit in [`ALL_RECENT_WEIGHT`].
@@ -78,6 +83,7 @@ impl Chain {
             recent: BTreeMap::new(),
             recent_order: VecDeque::new(),
             recent_weight: 0,
+            recent_certificates: BTreeMap::new(),
         }
     }
 
@@ -118,6 +124,24 @@ impl Chain {
     /// A candidate, or a block of the recent past.
     pub fn block(&self, hash: &Hash) -> Option<&Arc<Block>> {
         self.candidates.get(hash).map(|held| &held.block).or_else(|| self.recent.get(hash))
+    }
+
+    /// The recent blocks from just above this height up to the next certificate, oldest first. `None` if any is gone,
+    /// or if they come to more than `most_bytes` with their content.
+    pub fn final_run_above(
+        &self,
+        above: Height,
+        most_bytes: usize,
+    ) -> Option<(Vec<Arc<Block>>, &Verified<Certificate>)> {
+        let (height, certificate) = self.recent_certificates.range((Excluded(above), Unbounded)).next()?;
+        let (mut run, mut room, mut next) = (Vec::new(), most_bytes, certificate.head.hash());
+        for _ in above.0..height.0 {
+            let block = self.recent.get(&next)?;
+            (room, next) = (room.checked_sub(bytes_with_content(block))?, block.head.parent);
+            run.push(Arc::clone(block));
+        }
+        run.reverse();
+        Some((run, certificate))
     }
 
     pub fn candidates(&self) -> impl Iterator<Item = &Held> {
@@ -164,6 +188,7 @@ impl Chain {
             hash = parent;
         }
         self.move_to(path[0].1.executed.clone(), certificate);
+        self.recent_certificates.insert(certificate.head.height, certificate.clone());
         path.into_iter().rev().map(|(hash, held)| self.remember(hash, held)).collect()
     }
 
@@ -188,8 +213,9 @@ impl Chain {
 
     fn remember(&mut self, hash: Hash, held: Held) -> Held {
         if self.recent.insert(hash, Arc::clone(&held.block)).is_none() {
-            self.recent_weight += held.weight;
-            self.recent_order.push_back((hash, held.weight));
+            let weight = held.weight + 2 * ENTRY_OVERHEAD;
+            self.recent_weight += weight;
+            self.recent_order.push_back((hash, weight));
         }
         while self.recent_order.len() > RECENT_BLOCKS {
             let (oldest, _) = self.recent_order[0];
@@ -205,7 +231,9 @@ impl Chain {
     fn forget_oldest(&mut self) {
         if let Some((oldest, weight)) = self.recent_order.pop_front() {
             self.recent_weight -= weight;
-            self.recent.remove(&oldest);
+            if let Some(block) = self.recent.remove(&oldest) {
+                self.recent_certificates.remove(&block.head.height);
+            }
         }
     }
 }

@@ -1,7 +1,9 @@
 //! The blocks that a member has: executed blocks in [`chain`], and blocks that wait for execution in [`orphans`].
+//! The blocks that it is fetching from far behind are in [`ranges`].
 
 pub(crate) mod chain;
 pub(crate) mod orphans;
+pub(crate) mod ranges;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use keel_proof::{Hash, Head, Height};

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use keel_proof::{Block, Hash, Height};
 use keel_wire::ring::Parcel;
 
-/// A member that needs more than this to catch up copies a state instead.
+/// Beyond this many bytes, blocks are dropped, and fetched again when their turn is near.
 const ORPHAN_BYTES: usize = 64 * 1024 * 1024;
 
 pub(crate) struct Orphan {
@@ -42,7 +42,15 @@ pub(crate) struct Orphans {
     by_parent: BTreeSet<(Hash, Hash)>,
     /// The orphans whose parent is held, in order of arrival.
     unblocked: VecDeque<Hash>,
+    /// The last is the first to be dropped.
+    by_worth: BTreeSet<(bool, Height, Hash)>,
     bytes: usize,
+}
+
+/// About what this block's parcel would take in a frame, without reading its content.
+pub(crate) fn bytes_with_content(block: &Block) -> usize {
+    let contents = block.batch.entries.iter().filter_map(|entry| entry.signed.request.inline_content());
+    borsh::object_length(block).unwrap_or(0) + contents.map(|content| content.size as usize).sum::<usize>()
 }
 
 /// About what a parcel takes in a frame.
@@ -51,12 +59,14 @@ pub(crate) fn parcel_bytes(parcel: &Parcel) -> usize {
 }
 
 impl Orphans {
-    /// Adds a block. If the orphans already take [`ORPHAN_BYTES`], all the others are dropped first.
+    /// Adds a block. If the orphans already take [`ORPHAN_BYTES`], others are dropped first: those that nobody has
+    /// vouched for, and among them the highest, which would be executed last.
     pub fn insert(&mut self, hash: Hash, parcel: Parcel, origin: Origin, parent_is_held: bool) {
         self.remove(&hash);
-        if self.is_full() {
-            *self = Self::default();
+        while let Some(&(.., last)) = self.by_worth.last().filter(|_| self.bytes > ORPHAN_BYTES) {
+            self.remove(&last);
         }
+        self.by_worth.insert(worth(hash, &parcel, origin));
         let bytes = parcel_bytes(&parcel);
         self.bytes += bytes;
         self.by_parent.insert((parcel.block.head.parent, hash));
@@ -64,10 +74,6 @@ impl Orphans {
         if parent_is_held {
             self.unblocked.push_back(hash);
         }
-    }
-
-    pub fn is_full(&self) -> bool {
-        self.bytes > ORPHAN_BYTES
     }
 
     pub fn parent_is_held(&mut self, parent: Hash) {
@@ -145,9 +151,14 @@ impl Orphans {
     fn remove(&mut self, hash: &Hash) -> Option<Orphan> {
         let orphan = self.by_hash.remove(hash)?;
         self.by_parent.remove(&(orphan.parcel.block.head.parent, *hash));
+        self.by_worth.remove(&worth(*hash, &orphan.parcel, orphan.origin));
         self.bytes -= orphan.bytes;
         Some(orphan)
     }
+}
+
+fn worth(hash: Hash, parcel: &Parcel, origin: Origin) -> (bool, Height, Hash) {
+    (origin != Origin::Vouched, parcel.block.head.height, hash)
 }
 
 fn children(by_parent: &BTreeSet<(Hash, Hash)>, parent: Hash) -> impl Iterator<Item = Hash> + '_ {

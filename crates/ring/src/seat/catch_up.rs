@@ -1,8 +1,8 @@
 //! Getting what a member has missed, from any peer.
 //!
 //! Pulses say who is ahead, a `Standing` proves it, and blocks are fetched by hash from the newest
-//! back, so that each is checked by its child before it takes any memory. A member that is too far
-//! behind for that, or whose state is damaged, asks the tree for a copy of a whole state.
+//! back, so that each is checked by its child before it takes any memory. A gap that one answer does not close
+//! is left to [`super::fetch_ranges`]. A member that is too far behind for either, or whose state is damaged, asks the tree for a copy of a whole state.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -18,6 +18,7 @@ use super::Seat;
 use crate::blocks::Tip;
 use crate::blocks::chain::{Chain, RECENT, RECENT_BLOCKS};
 use crate::blocks::orphans::{Origin, parcel_bytes};
+use crate::blocks::ranges::Ranges;
 use crate::step::Step;
 
 /// An answer to a fetch stops once it has this much.
@@ -46,6 +47,10 @@ pub(super) struct CatchUp {
     /// What was missing at the last tick. It may only have been on its way.
     noticed: Option<Wanted>,
     fetch: Option<Fetch>,
+    /// Set while the gap is fetched in ranges, and not by hash.
+    pub ranges: Option<Ranges>,
+    /// The ranges that peers have asked of us and not yet been sent, oldest first.
+    pub range_requests: Vec<(ServerId, Height, Height)>,
     /// Picks the peer to ask.
     turn: usize,
     failures: usize,
@@ -83,6 +88,7 @@ impl CatchUp {
 
     /// For when a recovery cuts the chain here: whatever was certified above is lost.
     pub fn give_up_above(&mut self, height: Height) {
+        self.ranges = None;
         self.goal.take_if(|goal| goal.head.height > height);
         self.best.take_if(|best| best.head.height > height);
     }
@@ -115,6 +121,15 @@ impl CatchUp {
         self.fed.is_some_and(|(at, stamp)| now.since(at) <= FEEDING && !trails(stamp) && !forked(stamp))
     }
 
+    pub fn may_serve(&self, now: Instant, peer: ServerId) -> bool {
+        self.served_until.get(&peer).is_none_or(|until| *until <= now + SERVE_BURST)
+    }
+
+    pub fn on_served(&mut self, now: Instant, peer: ServerId, bytes: usize) {
+        let until = self.served_until.entry(peer).or_default();
+        *until = now.max(*until) + Duration::from_micros(bytes as u64 / SERVE_RATE);
+    }
+
     pub fn is_copying(&self) -> bool {
         self.copying.is_some()
     }
@@ -128,9 +143,14 @@ impl Seat {
     pub(super) fn tick_catch_up(&mut self, step: &mut Step) {
         self.orphans.drop_up_to(self.chain.height());
         self.inquire_of_those_ahead(step);
+        self.serve_ranges(step);
+        if !self.wants_a_seat() || self.catch_up.damaged || self.is_out_of_reach() {
+            self.catch_up.ranges = None;
+        }
         if !self.wants_a_seat() {
             return;
         }
+        self.fetch_ranges(step);
         if self.catch_up.damaged || self.is_too_far_behind() {
             self.ask_for_copy(step);
         } else if self.catch_up.goal.is_none() {
@@ -228,7 +248,7 @@ impl Seat {
         all.find_map(|(tip, origin)| Some(Wanted { hash: self.first_missing(tip.height, tip.hash)?, origin }))
     }
 
-    fn first_missing(&self, height: Height, hash: Hash) -> Option<Hash> {
+    pub(super) fn first_missing(&self, height: Height, hash: Hash) -> Option<Hash> {
         let (height, hash) = self.orphans.first_absent((height, hash));
         let is_here =
             self.chain.block(&hash).is_some() || self.chain.holds(&hash) || self.is_executing(&hash);
@@ -247,7 +267,8 @@ impl Seat {
 
     /// Asks the nearest peer that is in good standing, but a new leader first.
     fn fetch(&mut self, step: &mut Step, wanted: Wanted) {
-        if self.catch_up.fetch.is_some() || self.catch_up.damaged || self.is_out_of_reach() {
+        let is_fetching = self.catch_up.fetch.is_some() || self.catch_up.ranges.is_some();
+        if is_fetching || self.catch_up.damaged || self.is_out_of_reach() {
             return;
         }
         let mut peers: Vec<_> =
@@ -267,15 +288,13 @@ impl Seat {
         self.send(step, from, ToMember::Fetch { head: wanted.hash, above });
     }
 
-    fn try_another_peer(&mut self) {
+    pub(super) fn try_another_peer(&mut self) {
         self.catch_up.turn += 1;
         self.catch_up.failures += 1;
     }
 
     pub(super) fn on_fetch(&mut self, step: &mut Step, from: ServerId, head: Hash, above: Height) {
-        let served_until =
-            self.catch_up.served_until.get(&from).copied().unwrap_or_default().max(step.instant());
-        if served_until.since(step.instant()) > SERVE_BURST {
+        if !self.catch_up.may_serve(step.instant(), from) {
             return;
         }
         let (mut parcels, mut bytes, mut next) = (Vec::new(), 0, head);
@@ -288,9 +307,7 @@ impl Seat {
             next = block.head.parent;
             parcels.push(parcel);
         }
-        self.catch_up
-            .served_until
-            .insert(from, served_until + Duration::from_micros(bytes as u64 / SERVE_RATE));
+        self.catch_up.on_served(step.instant(), from, bytes);
         self.send(step, from, ToMember::Fetched { head, parcels });
     }
 
@@ -312,9 +329,6 @@ impl Seat {
                 self.try_another_peer();
                 return Err(Invalid::Malformed("fetched blocks that are not the chain asked for"));
             }
-            if self.orphans.is_full() {
-                self.ask_for_copy(step);
-            }
             bytes += parcel_bytes(&parcel);
             let hash = std::mem::replace(&mut next, parcel.block.head.parent);
             self.receive(hash, parcel, fetch.wanted.origin);
@@ -323,6 +337,10 @@ impl Seat {
         // A peer that feeds us drop by drop is as good as none.
         if count == 0 || bytes < FETCH_BYTES && self.first_missing(Height(u64::MAX), next).is_some() {
             self.try_another_peer();
+        }
+        if bytes >= FETCH_BYTES {
+            self.catch_up.ranges = Some(Ranges::new(count, bytes));
+            self.fetch_ranges(step);
         }
         if let Some(wanted) = self.wanted().filter(|_| count > 0) {
             self.fetch(step, wanted);

@@ -53,6 +53,7 @@ impl Seat {
         while let Some(certificate) = self.catch_up.take_reached(&self.chain) {
             self.finalize(step, &certificate, false);
         }
+        self.finalize_ranges(step);
     }
 
     pub(super) fn highest_certified(&self) -> Height {

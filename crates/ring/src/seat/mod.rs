@@ -8,6 +8,7 @@ mod catch_up;
 mod certify;
 mod evidence;
 mod execute;
+mod fetch_ranges;
 mod forward;
 mod intake;
 mod membership;
@@ -132,6 +133,10 @@ impl Seat {
             ToMember::Standing(standing) => self.on_standing(step, from, epoch, *standing)?,
             ToMember::Fetched { head, parcels } => self.on_fetched(step, from, head, parcels)?,
             ToMember::Fetch { head, above } => self.on_fetch(step, from, head, above),
+            ToMember::Range { above, parcels, certificate } => {
+                self.on_range(step, from, above, parcels, certificate)?
+            }
+            ToMember::FetchRange { above, up_to } => self.on_fetch_range(step, from, above, up_to),
             ToMember::Forward { update, guaranteed } if self.is_member() => {
                 self.on_forward(step, from, update, guaranteed)
             }

@@ -15,6 +15,7 @@ use keel_wire::ring::{ToMember, ToRing};
 
 use super::Seat;
 use super::catch_up::FETCH_BYTES;
+use crate::blocks::orphans::bytes_with_content;
 use crate::record::SeatRecord;
 use crate::step::Step;
 
@@ -51,6 +52,9 @@ impl Seat {
             }
             ToRing::Member { message: ToMember::Fetch { head, above }, .. } => {
                 self.read_content(*head, *above)
+            }
+            ToRing::Member { message: ToMember::FetchRange { above, up_to }, .. } => {
+                self.range(*above, *up_to).0.into_iter().map(read_chunks).collect()
             }
             _ => Vec::new(),
         }
@@ -108,14 +112,12 @@ impl Seat {
     /// Reads the content of about the blocks that answer a `Fetch`.
     fn read_content(&self, head: Hash, above: Height) -> Vec<Lookup> {
         let (mut lookups, mut bytes, mut next) = (Vec::new(), 0, head);
-        while bytes < FETCH_BYTES as u64
+        while bytes < FETCH_BYTES
             && let Some(block) = self.chain.block(&next).filter(|block| block.head.height > above).cloned()
         {
-            let contents = block.batch.entries.iter().filter_map(|it| it.signed.request.inline_content());
-            bytes += borsh::object_length(&block).unwrap_or(0) as u64;
-            bytes += contents.map(|content| content.size).sum::<u64>();
+            bytes += bytes_with_content(&block);
             next = block.head.parent;
-            lookups.push(Lookup::new(move |disk| inline_chunks(&block).for_each(|id| drop(disk.chunk(&id)))));
+            lookups.push(read_chunks(block));
         }
         lookups
     }
@@ -137,6 +139,10 @@ impl Base {
             Lookup::new(move |_| base.dry_run(&block.batch.entries[index]))
         })
     }
+}
+
+fn read_chunks(block: Arc<Block>) -> Lookup {
+    Lookup::new(move |disk| inline_chunks(&block).for_each(|id| drop(disk.chunk(&id))))
 }
 
 fn inline_chunks(block: &Block) -> impl Iterator<Item = ChunkId> + '_ {

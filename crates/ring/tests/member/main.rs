@@ -6,6 +6,7 @@ mod forks;
 mod hostile;
 mod offload;
 mod peers;
+mod ranges;
 mod rejoin;
 mod stage;
 mod views;

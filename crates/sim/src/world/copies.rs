@@ -35,7 +35,9 @@ fn contents(message: &Message) -> Vec<(&Entry, &Blob)> {
         Message::Ring(ToRing::Member { message, .. }) => match message {
             ToMember::Forward { update, .. } => vec![(&update.entry, &update.content)],
             ToMember::Propose { parcel, .. } => of_parcel(parcel).collect(),
-            ToMember::Fetched { parcels, .. } => parcels.iter().flat_map(of_parcel).collect(),
+            ToMember::Fetched { parcels, .. } | ToMember::Range { parcels, .. } => {
+                parcels.iter().flat_map(of_parcel).collect()
+            }
             _ => Vec::new(),
         },
         _ => Vec::new(),

@@ -70,6 +70,8 @@ fn to_ring(pins: &mut Pins) {
         ToMember::Evidence(Box::new(evidence())),
         ToMember::Holding(vec![REQUEST]),
         ToMember::Wanted(vec![REQUEST]),
+        ToMember::FetchRange { above: HEIGHT, up_to: HEIGHT },
+        ToMember::Range { above: HEIGHT, parcels: vec![parcel()], certificate: Some(certificate()) },
     ]);
 }
 

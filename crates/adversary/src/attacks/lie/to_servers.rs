@@ -48,7 +48,7 @@ pub(super) fn forge(scene: &mut Scene, message: &mut Message) {
 fn to_member(scene: &mut Scene, ring: RingId, message: &mut ToMember) {
     match message {
         ToMember::Propose { parcel, .. } => forge_parcel(scene, parcel),
-        ToMember::Fetched { parcels, .. } => {
+        ToMember::Fetched { parcels, .. } | ToMember::Range { parcels, .. } => {
             parcels.iter_mut().for_each(|parcel| forge_parcel(scene, parcel))
         }
         ToMember::Vote(vote) if scene.dice.one_in(2) => vote.seal.signature.0[0] ^= 1,

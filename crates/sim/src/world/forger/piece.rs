@@ -132,6 +132,8 @@ kinds! {
         Hearsay(votes),
         Holding(requests),
         Wanted(requests),
+        FetchRange { above, up_to },
+        Range { above, parcels, certificate },
         Evidence(evidence),
     }
     ToTree {
