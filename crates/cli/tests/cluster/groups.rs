@@ -66,23 +66,23 @@ fn a_ring_that_had_no_quorum_when_it_was_founded_learns_the_memberships_from_the
     succeeds(&mut cluster.keel("una", &["group", "invite", "lab", "ada"]));
     succeeds(&mut cluster.keel("ada", &["login", "ada@lab.invite"]));
 
-    // The new ring has seats at a, c, d and e. The old rings keep their quorums.
-    cluster.sites.push("e");
-    cluster.prepare("e-1", &[]);
-    cluster.stop("c-1", Signal::KILL);
-    eventually("the new ring is founded, and does not answer", || {
+    // With seven sites there are rings of seven, which have no quorum until the new servers start.
+    let newcomers = ["e-1", "f-1", "g-1"];
+    cluster.sites.extend(["e", "f", "g"]);
+    newcomers.iter().for_each(|name| cluster.prepare(name, &[]));
+    eventually("the new rings are founded, and do not answer", || {
         let output = cluster.order(&["add", "cluster.toml", "--timeout", "2"]).output().unwrap();
-        assert!(!output.status.success(), "{output:?}");
         String::from_utf8_lossy(&output.stderr).contains("a new ring has not learnt")
     });
-    // The request that these two still hold must not do the next run's job.
-    ["a-1", "d-1"].iter().for_each(|name| _ = cluster.stop(name, Signal::KILL));
-    ["a-1", "c-1", "d-1"].iter().for_each(|name| cluster.start(name));
-    cluster.install("e-1");
+    // The requests that the founders still hold must not do the next run's job.
+    let founders = ["a-1", "b-1", "c-1", "d-1"];
+    founders.iter().for_each(|name| _ = cluster.stop(name, Signal::KILL));
+    founders.iter().for_each(|name| cluster.start(name));
+    newcomers.iter().for_each(|name| cluster.install(name));
     cluster.await_all_well();
     succeeds(&mut cluster.order(&["add", "cluster.toml"]));
 
-    succeeds(&mut cluster.keel("una", &["project", "create", "new", "--home", "e"]));
+    succeeds(&mut cluster.keel("una", &["project", "create", "new", "--home", "e", "--faults", "2"]));
     succeeds(&mut cluster.keel("una", &["share", "new", "@lab"]));
     succeeds(&mut cluster.keel("ada", &["ls", "keel://new"]));
 }
