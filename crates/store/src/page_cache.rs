@@ -11,7 +11,13 @@ use std::path::Path;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
-/// A disk counts as cold for this long after a read has missed the page cache.
+use parking_lot::Mutex;
+
+/// A disk counts as cold once reads have waited for the device for this much of a second. Prefetching costs a busy
+/// primary a fifth more processor time, and a kernel evicts a few pages even when memory is plentiful.
+const COLD_FROM: Duration = Duration::from_millis(40);
+
+/// The disk then counts as cold for this long.
 const COLD_FOR: Duration = Duration::from_secs(30);
 
 /// To copy and check more than this takes as long as a read of the device.
@@ -28,6 +34,8 @@ pub struct PageCache {
     opened: Instant,
     /// In milliseconds since it was opened.
     cold_until: AtomicU64,
+    /// The latest second in which a read waited, counted from `opened`, and how long all reads waited in that second.
+    waited: Mutex<(u64, Duration)>,
 }
 
 /// Runs `reads`, in which any read fails that is long or would wait for the device. Tells whether none did.
@@ -48,7 +56,12 @@ pub fn ask_to_wait() -> io::Result<()> {
 
 impl PageCache {
     pub fn under(folder: &Path) -> Self {
-        Self { holds_everything: os::is_in_memory(folder), opened: Instant::now(), cold_until: 0.into() }
+        Self {
+            holds_everything: os::is_in_memory(folder),
+            opened: Instant::now(),
+            cold_until: 0.into(),
+            waited: Mutex::default(),
+        }
     }
 
     pub fn is_cold(&self) -> bool {
@@ -66,11 +79,22 @@ impl PageCache {
         }
         let cached = os::read_cached(file, &mut bytes, offset);
         if cached < length {
-            self.cold_until.store((self.opened.elapsed() + COLD_FOR).as_millis() as u64, Ordering::Relaxed);
             ask_to_wait()?;
+            let began = self.opened.elapsed();
             file.read_exact_at(&mut bytes[cached..], offset + cached as u64)?;
+            self.count_wait(began, self.opened.elapsed() - began);
         }
         Ok(bytes)
+    }
+
+    /// `began` is counted from `opened`.
+    fn count_wait(&self, began: Duration, wait: Duration) {
+        let mut waited = self.waited.lock();
+        let earlier = if waited.0 == began.as_secs() { waited.1 } else { Duration::ZERO };
+        *waited = (began.as_secs(), earlier + wait);
+        if earlier + wait >= COLD_FROM {
+            self.cold_until.store((began + COLD_FOR).as_millis() as u64, Ordering::Relaxed);
+        }
     }
 }
 
@@ -117,4 +141,20 @@ mod os {
     }
 
     pub fn advise_random_reads(_: &File) {}
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_disk_is_cold_after_many_waits_or_a_long_one_and_not_after_a_few_short_ones() {
+        for (each_second, wait_ms, is_cold) in [(20, 1, false), (100, 1, true), (1, 50, true)] {
+            let page_cache = PageCache::under(Path::new("."));
+            for began in (0..10 * each_second).map(|nth| Duration::from_secs(1) * nth / each_second) {
+                page_cache.count_wait(began, Duration::from_millis(wait_ms));
+            }
+            assert_eq!(page_cache.is_cold(), is_cold, "{each_second} waits of {wait_ms} ms a second");
+        }
+    }
 }

@@ -3,6 +3,7 @@
 use std::fs::File;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::{Duration, Instant};
 
 use keel_machine::{Lookup, Part, PrefetchClass, Ticket, Write};
 use keel_proof::Role;
@@ -25,10 +26,15 @@ fn a_read_that_will_not_wait_takes_nothing_for_damaged() {
     let state = saved(&State::empty(disk.nodes(RING)), 0..1000);
     running.checkpoint(server.certify(1, &state));
     running.sync(Part::Tree);
-    for file in files_in(server.folder.path()).iter().filter_map(|path| File::open(path).ok()) {
-        file.sync_data().unwrap();
-        rustix::fs::fadvise(file, 0, None, rustix::fs::Advice::DontNeed).unwrap();
-    }
+    let files =
+        Vec::from_iter(files_in(server.folder.path()).iter().filter_map(|path| File::open(path).ok()));
+    files.iter().for_each(|file| file.sync_data().unwrap());
+    let drop_page_cache = || {
+        files
+            .iter()
+            .for_each(|file| rustix::fs::fadvise(file, 0, None, rustix::fs::Advice::DontNeed).unwrap())
+    };
+    drop_page_cache();
 
     let stored = State::stored(state.root(), disk.nodes(RING));
     let (ids, looked_up) = ([kept.0, cached.0], stored.clone());
@@ -39,7 +45,15 @@ fn a_read_that_will_not_wait_takes_nothing_for_damaged() {
     assert!(!is_in_memory);
     assert_eq!(ids.map(|id| disk.chunk(&id)), [Some(kept.1), Some(cached.1)]);
     assert!(stored.latest(&key(500)).unwrap().is_some());
-    let is_tmpfs = rustix::fs::statfs(server.folder.path()).unwrap().f_type == 0x0102_1994;
+
+    // Enough such reads make the disk cold, unless no device is behind the file system.
+    let (is_tmpfs, began) =
+        (rustix::fs::statfs(server.folder.path()).unwrap().f_type == 0x0102_1994, Instant::now());
+    while !is_tmpfs && !disk.is_cold() {
+        assert!(began.elapsed() < Duration::from_secs(60), "the disk never became cold");
+        drop_page_cache();
+        assert!(disk.is_sound(&kept.0));
+    }
     assert_eq!(disk.is_cold(), !is_tmpfs);
 }
 
