@@ -246,6 +246,63 @@ def rights_hold(index):
             yield "denied, with the right", line
 
 
+def private_text_stays_private(index):
+    """No server's disk or log has a private project's content or metadata. The same search must find a public project's."""
+    searches = index.probes["search"]
+    yield from (("plain text", line) for line in searches if any(name.startswith("private") for name in line["found"]))
+    if searches and not {"public content", "public metadata"} <= {name for line in searches for name in line["found"]}:
+        yield "the search is blind, since it did not find the public text", searches[0]
+
+
+def former_members_read_nothing_new(index):
+    """A save that begins after `unshare` has returned is under a newer key than any that ended before `unshare` began."""
+    yield from (("read without the key", line) for line in index.lines if line.get("without_key") and line["outcome"] == "ok")
+    yield from (("the version has no envelope", line) for line in index.probes["generation"] if line["outcome"] != "ok")
+    generations = {(file_of(line), line["version"]): line.get("generation") for line in index.probes["generation"]}
+    saves = [(line, generations.get((file_of(line), line["version"]))) for line in filter(is_saved, index.lines)]
+    saves = [(line, generation) for line, generation in saves if generation is not None]
+    used = Rising(((line["end_us"], generation) for line, generation in saves), lowest=-1)
+    replaced, began = [], None  # Several tries of one `unshare` count from the first.
+    for order in sorted((order for order in index.orders if order["op"] == "new_key"), key=lambda order: order["start_us"]):
+        began = began or order["start_us"]
+        if order["outcome"] == "ok":
+            replaced.append((order["end_us"], used.before(began - index.slack_us)))
+            began = None
+    replaced = Rising(replaced, lowest=-1)
+    for line, generation in saves:
+        if generation <= replaced.before(line["start_us"] - index.slack_us):
+            yield f"encrypted under key {generation}, which a former member has", line
+
+
+def quotas_hold(index):
+    """All that was saved in a project, in all its rings, is within the administrators' quota."""
+    total = 0
+    for line in sorted(index.probes["capped_save"], key=lambda line: line["end_us"]):
+        total += line["size"] * (line["outcome"] == "ok")
+        if total > line["cap"] and line["outcome"] == "ok":
+            yield f"{total} bytes were saved", line
+
+
+def folders_are_restored(index):
+    """`restore -r --at --delete` succeeds, if it is run again, and leaves the folder as it was at that moment."""
+    for line in index.probes["restored_folder"]:
+        if (line["outcome"], line["hash"]) != ("ok", line["sent"]):
+            yield "not the folder of that moment", line
+
+
+def balancing_keeps_rings_whole(index):
+    """A ring always has 3f+1 members, each at another site. Under a policy, some split and some move get done."""
+    for line in index.probes["survey"]:
+        for ring in line["rings"]:
+            if not len(ring["sites"]) == len(set(ring["sites"])) == 3 * ring["faults"] + 1:
+                yield "not one member at each of 3f+1 sites", ring
+    said = {decision["text"] for line in index.probes["survey"] for decision in line["decisions"]}
+    for policy in (order for order in index.orders if order["op"] == "policy" and order["outcome"] == "ok"):
+        for change in ("split", "move"):
+            if not any(text.startswith(change) and text.endswith(": done") for text in said):
+                yield f"no {change} was done", policy
+
+
 def orders_are_carried_out(index):
     """Each order of an operator or an owner succeeds in the end, if it is run again as the documents say."""
     last = {order["what"]: order for order in sorted(index.orders, key=lambda order: order["start_us"]) if "what" in order}
@@ -260,6 +317,7 @@ def updates_get_answers(index, excused):
             during = (it for it in outages if it["no_quorum_since_us"] < line["end_us"] and line["start_us"] < it["end_us"])
             if not (line.get("impatient") or line.get("without_right") or line.get("f") == 1 and any(during)):
                 yield "no definite answer", line
+    yield from (("no definite answer", line) for line in index.probes["capped_save"] if line["outcome"] == "unknown")
 
 
 RULES = [
@@ -276,6 +334,11 @@ RULES = [
     moves_are_atomic,
     removals_are_all_or_nothing,
     rights_hold,
+    private_text_stays_private,
+    former_members_read_nothing_new,
+    quotas_hold,
+    folders_are_restored,
+    balancing_keeps_rings_whole,
     orders_are_carried_out,
 ]
 

@@ -5,13 +5,16 @@ import os
 import subprocess
 import tempfile
 import time
+from datetime import datetime, timezone
 from pathlib import Path
 
-from record import digest, now_us, persist
+from record import digest, keel, now_us, persist
 
-PROJECT = "audit-folders"
+PROJECT, RESTORED = "audit-folders", "audit-restored"
 SIZES = [0, 900, 4096, 65_537, 300_000]
 IN_PARTS = 9 << 20  # The aws command cuts at 8 MiB.
+BULK_FILES = 150  # Saved at once, they make blocks that are heavy enough for a primary's worker threads.
+STAMP_MARGIN_S = 4  # A ring's time may be 3 s off.
 TOOLS = {
     "keel": (["keel", "sync"], "keel://"),
     "aws": (["aws", "s3", "sync"], "s3://"),
@@ -60,3 +63,35 @@ def work(user, gateway, dice, until):
                 download(user, gateway, second, name)
         time.sleep(2)
     return names
+
+
+def restore_to_a_moment(user, dice, until):
+    """Saves a folder, changes it, and has `keel restore -r --at` bring it back. A round ends early if a sync fails."""
+
+    def succeeds(*words):
+        return keel(user.profile, *words)[0] == 0
+
+    while time.monotonic() < until:
+        name = f"{dice.getrandbits(32):08x}"
+        remote = f"keel://{RESTORED}/{name}"
+        with tempfile.TemporaryDirectory(dir=user.profile.parent) as scratch:
+            local, back = Path(scratch, "local"), Path(scratch, "back")
+            local.mkdir()
+            for number in range(BULK_FILES):
+                Path(local, f"file-{number}").write_bytes(dice.randbytes(dice.choice(SIZES[:3])))
+            line = {**user.begin("restored_folder", (RESTORED, name)), "sent": fingerprint(local)}
+            if not succeeds("sync", local, remote):
+                continue
+            time.sleep(STAMP_MARGIN_S)
+            moment = datetime.now(timezone.utc).strftime("%Y-%m-%dT%H:%M:%S.%fZ")
+            time.sleep(STAMP_MARGIN_S)
+            for number in dice.sample(range(BULK_FILES), 20):
+                Path(local, f"file-{number}").unlink()
+            for number in dice.sample(range(BULK_FILES + 30), 60):
+                Path(local, f"file-{number}").write_bytes(dice.randbytes(900))
+            if not succeeds("sync", "--delete", local, remote):
+                continue
+            line["start_us"] = now_us()
+            steps = [["restore", "-r", "--at", moment, "--delete", remote], ["sync", remote, back]]
+            done = all(any(succeeds(*words) for _ in range(3)) for words in steps)
+            user.history.add({**line, "end_us": now_us(), "outcome": "ok" if done else "failed", "hash": fingerprint(back)})

@@ -3,15 +3,16 @@
 import gzip
 import json
 import math
-from bisect import bisect_left, bisect_right
+from bisect import bisect_left, bisect_right, insort
 from collections import defaultdict
 from itertools import accumulate
 
 UPDATES = {"save", "create", "save_if", "delete"}
 DELETED = "deleted"
-ORDERS = {"order", "limits", "erase"}  # Of operators and owners.
+ORDERS = {"order", "limits", "erase", "new_key", "policy"}  # Of operators and owners.
 FOLDERS = {"upload", "download"}
 NAMES = {"move", "look", "moved_file", "removal"}  # Of `names.py`.
+PROBES = {"generation", "search", "capped_save", "restored_folder", "survey"}  # Of the full storm.
 
 
 def load(folders):
@@ -102,7 +103,9 @@ class Index:
         self.orders = [line for line in lines if line["op"] in ORDERS]
         self.folders = [line for line in lines if line["op"] in FOLDERS]
         self.names = {op: [line for line in lines if line["op"] == op] for op in NAMES}
-        self.lines = lines = [line for line in lines if line["op"] not in ORDERS | FOLDERS | NAMES]
+        self.probes = {op: [line for line in lines if line["op"] == op] for op in PROBES}
+        apart = ORDERS | FOLDERS | NAMES | PROBES
+        self.lines = lines = [line for line in lines if line["op"] not in apart]
         self.cuts = defaultdict(list)  # By project, where it was split, and when that was first ordered.
         for order in self.orders:
             for project, path in order.get("cuts", []):
@@ -111,6 +114,8 @@ class Index:
         own, horizons = defaultdict(list), defaultdict(list)
         for line in lines:
             self._note(line)
+        for order in (order for order in self.orders if "located" in order):
+            self._note_automatic_cuts(order)
         for line in lines:
             for file, version in sightings(line):
                 self.files[file].seen.append((line["end_us"], version))
@@ -134,6 +139,13 @@ class Index:
             file.unknown.append(line)
         if line["outcome"] in ("ok", "absent") and line.get("version") and content_of(line):
             file.claims[line["version"]].append(line)
+
+    def _note_automatic_cuts(self, order):
+        """Each counts from when the policy was signed. A project that the operator cannot read may be cut at any file."""
+        unlocated = [file for file in self.files if file[0] not in order["located"]]
+        ordered = {(project, path) for project, cuts in self.cuts.items() for path, _ in cuts}
+        for project, path in {*map(tuple, order["found_cuts"]), *unlocated} - ordered:
+            insort(self.cuts[project], (path, order["start_us"]))
 
     def _horizons(self, line):
         """Pairs of a file and a time: the answer came from a state of its ring that holds all saved before then."""

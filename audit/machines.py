@@ -17,9 +17,12 @@ import subprocess
 import sys
 import tempfile
 import time
+from concurrent.futures import ProcessPoolExecutor
 from contextlib import ExitStack
 from pathlib import Path
 
+import record
+import sharing
 import storm
 from run import HERE, LYING_CACHES, SITES, WORKLOADS, primary
 
@@ -84,13 +87,16 @@ class Machine:
     def record(self, *words):
         self.spawn(HERE / "record.py", self.world.folder / f"commands-{self.site}", "--sites", DESKS[self.site], *words)
 
-    def kill(self):
+    def signal(self, number):
         inside = subprocess.run(["ip", "netns", "pids", self.namespace], capture_output=True).stdout.split()
         for pid in map(int, inside):
             try:
-                os.kill(pid, signal.SIGKILL)
+                os.kill(pid, number)
             except ProcessLookupError:
                 pass
+
+    def kill(self):
+        self.signal(signal.SIGKILL)
         self.processes = []
 
     def drop_unsynced(self):
@@ -173,10 +179,33 @@ class StormWorld(World):
             self.partition(fault["sites"], not fault["one_way"])
             self.reach(fault["at_s"] + fault["for_s"])
             return self.heal()
-        self.cut_power(fault["sites"])
-        if fault["do"] == "power":
+        machines = [self.servers[site] for site in fault["sites"]]
+        if fault["do"] == "pause":
+            for second, number in [(0, signal.SIGSTOP), (fault["for_s"], signal.SIGCONT)]:
+                self.reach(fault["at_s"] + second)
+                for machine in machines:
+                    machine.signal(number)
+            return
+        if fault["do"] == "kill":
+            for machine in machines:
+                machine.kill()
+        else:
+            self.cut_power(fault["sites"])
+        if fault["do"] != "destroy":
             self.reach(fault["at_s"] + fault["for_s"])
             self.restore_power(fault["sites"])
+
+    def search_servers(self):
+        """Reads each disk's image, which has what was deleted too, and each log."""
+        for machine in self.servers.values():
+            machine.kill()
+            machine.unmount()
+        paths = [*self.folder.glob("disk-*.img"), *self.folder.glob("*.log"), *self.folder.glob("*/logs/*")]
+        (self.folder / "disks.commands").mkdir()
+        history = record.History(self.folder / "disks.commands", "search")
+        with ProcessPoolExecutor(len(self.servers)) as pool:
+            for line in pool.map(sharing.search, paths):
+                history.add(line)
 
 
 def power_all(world):
@@ -220,6 +249,7 @@ RUNS = {
     "partitions": (partitions, LIARS),
     "lost-site": (lost_site, primary("equivocate", "tokyo", 1) + LYING_CACHES),
 }
+STORMS = {"storm": False, "full-storm": True}  # With whether each is full.
 
 
 def play(world, script):
@@ -255,14 +285,16 @@ def passes(name, folder):
     return not any([subprocess.run(check).returncode for check in checks]) and finished
 
 
-def weathers_the_storm(folder, load, seed):
+def weathers_the_storm(folder, load, seed, full):
     with ExitStack() as cleanup:
-        world = StormWorld(folder, cleanup, ["--wan", "builtin", "--load", load, "--seed", seed])
+        world = StormWorld(folder, cleanup, ["--wan", "builtin", "--load", load, "--seed", seed, *["--full"] * full])
         for machine in world.machines:
             machine.start()
-        for fault in storm.faults(seed):
+        for fault in storm.faults(seed, full):
             world.suffer(fault)
         finished = world.desks_succeed()
+        if full:
+            world.search_servers()
     print(f"storm{'' if finished else ': a machine of users FAILED'}", flush=True)
     labs = list(folder.glob("*.users"))
     checks = [["keel-lab", "check", *labs], [HERE / "check.py", *labs, *folder.glob("*.commands"), "--answers"]]
@@ -271,7 +303,7 @@ def weathers_the_storm(folder, load, seed):
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("names", nargs="*", default=[*RUNS, "storm"], help=", ".join([*RUNS, "storm"]))
+    parser.add_argument("names", nargs="*", default=[*RUNS, *STORMS], help=", ".join([*RUNS, *STORMS]))
     parser.add_argument("--load", type=float, default=0.25, help="multiplies the lab's, in the storm")
     parser.add_argument("--seed", type=int, default=1, help="of the storm")
     parser.add_argument("--keep", action="store_true", help="the histories of runs that passed too")
@@ -284,7 +316,7 @@ def main():
     failed = False
     for name in args.names:
         folder = Path(tempfile.mkdtemp(prefix=f"keel-audit-{name}-"))
-        passed = weathers_the_storm(folder, args.load, args.seed) if name == "storm" else passes(name, folder)
+        passed = weathers_the_storm(folder, args.load, args.seed, STORMS[name]) if name in STORMS else passes(name, folder)
         failed |= not passed
         if passed and not args.keep:
             shutil.rmtree(folder)

@@ -123,13 +123,35 @@ class Operator:
         rings = [ring for ring in self.status()[1]["rings"] if ring["home"] not in (but_at, "the catalog")]
         self.order("admin", "split", max(rings, key=lambda ring: ring["claimed"]["bytes"] or 0)["ring"])
 
-    def mend(self, site, liar, lost_us):
-        """The runbook, for a site that is gone while a liar withholds its votes."""
+    def recover(self, site, liar, lost_us):
+        """The runbook's first step, for a site that is gone while a liar withholds its votes."""
         while not (stopped := self.status()[0] == NOT_SAVING) and now_us() < lost_us + NOTICE_S * 1e6:
             time.sleep(0.5)
         if stopped:
             self.order("admin", "recover", "--lost", f"{site},{liar}", no_quorum_since_us=lost_us)
-        self.order("admin", "replace", site)
+
+    def survey(self):
+        """Records each ring's sites, and what `keel status` says that the catalog has decided."""
+        line = {"op": "survey", "by": "operator", "start_us": now_us()}
+        status = self.status()[1]
+        sites = {server["name"]: server["site"] for server in status.get("servers", [])}
+        rings = [{**ring, "sites": [sites.get(name, name) for name in ring["members"]]} for ring in status.get("rings", [])]
+        decisions = [finding for finding in status.get("findings", []) if ", because " in finding["text"]]
+        self.history.add({**line, "end_us": now_us(), "outcome": "ok" if status else "failed", "rings": rings, "decisions": decisions})
+
+    def locate_cuts(self, projects, since_us):
+        """Records where the policy has split these projects, which shows in the ring that certifies each file."""
+
+        def ring_of(project, path):
+            code, output, _ = keel(self.owner, "stat", f"keel://{project}/{path}")
+            return None if code else json.loads(output)["certificate"]["ring"]
+
+        cuts = []
+        for project in projects:
+            rings = [ring_of(project, path) for path in PATHS]  # A deleted file shows none, so a cut may be on either side.
+            cuts += [(project, PATHS[at]) for at in range(1, len(PATHS)) if not set(rings[:at]) & set(rings[at:]) - {None}]
+        line = {"op": "order", "by": "operator", "project": None, "outcome": "ok", "start_us": since_us, "end_us": now_us()}
+        self.history.add({**line, "found_cuts": cuts, "located": list(projects)})
 
 
 def note_cuts(line, words):

@@ -80,14 +80,19 @@ class User:
         self.profile.parent.mkdir(exist_ok=True)
         insist(self.profile, "login", owner / "founding.keel", "--site", self.site)
         self.key = json.loads(insist(self.profile, "whoami"))["key"]
+
+        def share(project):
+            if fingerprint := json.loads(insist(owner, "share", project, self.key, "--right", "write")).get("fingerprint"):
+                insist(self.profile, "project", "accept", project, fingerprint)
+
         with ThreadPoolExecutor() as pool:
-            list(pool.map(lambda project: insist(owner, "share", project, self.key, "--right", "write"), self.projects))
+            list(pool.map(share, self.projects))
 
     def begin(self, op, file, by="keel"):
         where = {"project": file[0], "path": file[1], "f": self.projects[file[0]]}
         return {"op": op, "by": by, "user": self.name, "site": self.site, **where}
 
-    def run(self, op, file, words, stale=None, content=b""):
+    def run(self, op, file, words, stale=None, content=b"", without_key=False):
         line = self.begin(op, file)
         if stale is not None:
             line["max_stale_s"], words = stale, ["--max-stale", stale, *words]
@@ -96,7 +101,7 @@ class User:
         line.update(end_us=now_us(), fresh=stale is None, exit=code)
         if code:
             line["error"] = error.strip()
-        if code == DENIED and op in UPDATES:
+        if code == DENIED and (op in UPDATES or without_key):
             line["denied"] = True
         elif code not in (0, NOT_FOUND, CONFLICT, UNAVAILABLE, UNVERIFIED):
             line["wrong"] = f"the command ended with {code}"
@@ -159,13 +164,13 @@ class User:
         line, _ = self.run("erase", file, ["rm", "--erase-version", version, url(file)])
         self.history.add({**line, "asked": version, "outcome": "unknown" if line["exit"] else "ok"})
 
-    def read(self, file, stale=None, asked=None):
+    def read(self, file, stale=None, asked=None, without_key=False):
         op = "read_version" if asked else "fresh_read" if stale is None else "read"
         with tempfile.TemporaryDirectory(dir=self.profile.parent) as folder:
             landing = Path(folder, "landing")
             pick = ["--version", asked] if asked else []
-            line, output = self.run(op, file, ["cp", *pick, url(file), landing], stale)
-            line.update(asked=asked, outcome="failed")
+            line, output = self.run(op, file, ["cp", *pick, url(file), landing], stale, without_key=without_key)
+            line.update(asked=asked, outcome="failed", without_key=without_key)
             if line["exit"] == 0:
                 content, version = landing.read_bytes(), json.loads(output)["version"]
                 line.update(outcome="ok", version=version, size=len(content), hash=digest(content))

@@ -10,6 +10,8 @@ line for each part that a machine plays: its name, address and site, and one of 
 
 No machine sends commands to another. Power cuts, partitions and the loss of a site come from outside: `faults`
 prints when they are due. `machines.py storm` does all that on one machine.
+
+`--full` adds a private project, a group, a quota, restored folders, a policy for balancing, cold disks, pauses and kills.
 """
 
 import argparse
@@ -25,12 +27,26 @@ from pathlib import Path
 import names
 import orders
 import record
+import sharing
 from run import HERE, LYING_CACHES, SITES, WORKLOADS, fault, primary
 
 PROJECTS = {**record.PROJECTS, "audit-counted": 2, "audit-aged": 2}  # With their f. S3 keeps to the first two.
+SHARED = {sharing.PRIVATE: 2, sharing.GROUPED: 2}  # Only in the full storm.
 HOME, LOST, DRAINED, LIAR = "boston", "hamburg", "boston-p0", "miami"
 SPARE_PORT = 9900
 LOSS_S, END_S, AUDIT_S = 120, 165, 175
+
+# Of the full storm. The policy splits the busiest rings, but not the quiet one at MOVERS_HOME, where `mv` must stay atomic.
+POLICY = ["--period", "2s", "--busier-than", 15, "--most-rings", 32, "--rest", "20s", "--replace-after", "15s"]
+POLICY_S, REPLACE_S, MOVERS_HOME = 12, 155, "seattle"
+COLD_DISKS = ["--set", "cluster.drop_page_cache_ms = 1000"]
+PAUSES_AND_KILLS = [
+    {"at_s": 21, "do": "pause", "sites": ["boston"], "for_s": 4},
+    {"at_s": 26, "do": "kill", "sites": ["seattle"], "for_s": 1},
+    {"at_s": 80, "do": "pause", "sites": ["tokyo"], "for_s": 3},
+    {"at_s": 146, "do": "pause", "sites": ["boston"], "for_s": 3},
+    {"at_s": 153, "do": "kill", "sites": ["lisbon", "bergen"], "for_s": 1},
+]
 
 # No ring of four has both primaries. When the site is lost, some are left with two honest members.
 LIARS = [
@@ -46,7 +62,7 @@ LIARS = [
 ]
 
 
-def faults(seed):
+def faults(seed, full):
     """What is to be done from outside, in order. A power cut takes a site's servers, and spares its users."""
     dice, america, asia = random.Random(seed), SITES[:3], SITES[6:]
     plan = [{"at_s": 30, "do": "power", "sites": SITES, "for_s": 1}]
@@ -55,11 +71,12 @@ def faults(seed):
     for second, side, one_way in [(72, america, True), (84, SITES[:4], False), (96, asia + ["lisbon"], True)]:
         plan.append({"at_s": second, "do": "partition", "sites": side, "one_way": one_way, "for_s": 6})
     left = [site for site in SITES if site != LOST]
-    return plan + [
+    plan += [
         {"at_s": 108, "do": "power", "sites": SITES, "for_s": 1},
         {"at_s": LOSS_S, "do": "destroy", "sites": [LOST]},
         {"at_s": END_S, "do": "power", "sites": left, "for_s": 1},
     ]
+    return sorted(plan + PAUSES_AND_KILLS * full, key=lambda fault: fault["at_s"])
 
 
 class Storm:
@@ -92,7 +109,7 @@ class Storm:
         args, name = self.args, f"{self.args.me}.{role}"
         command = ["keel-lab", "run", WORKLOADS / "quiet.toml", HERE / "more-kinds.toml", *LIARS, "--load", args.load]
         command += ["--set", f"duration_s = {END_S - 5}", "--wan", args.wan, "--linger-s", 400, "--start-at", args.start_at]
-        command += ["--hosts", hosts, "--me", name, "--out", args.out / name, "--data", args.data]
+        command += ["--hosts", hosts, "--me", name, "--out", args.out / name, "--data", args.data, *COLD_DISKS * args.full]
         if role == "users":
             command += ["--", sys.executable, __file__, "desk", *sys.argv[2:]]
         return subprocess.Popen(list(map(str, command)))
@@ -135,6 +152,7 @@ class Desk(Storm):
             renamers = [names.Mover(mover), names.Remover(self.owner, self.mine["users"], self.history)]
             jobs += [pool.submit(it.work, self.dice(), until) for it in renamers]
             jobs += self.operate(pool, until) if operates else []
+            jobs += [pool.submit(self.use_all_features, operates, until)] if self.args.full else []
             copied, *_ = [job.result() for job in jobs]
             self.reach(AUDIT_S)
             if operates:
@@ -146,9 +164,17 @@ class Desk(Storm):
             for name in (name for name, _, _, role in self.hosts if role == "users"):
                 orders.wait_for(self.owner, f"calm/{name}")
 
-            list(pool.map(lambda it: it.read_back(), renamers))
-            tools.history = record.read_back(self.out, self.mine["users"], self.owner, PROJECTS).history
+            probes = [pool.submit(it.read_back) for it in renamers]
+            probes += [pool.submit(sharing.note_generations, self.owner_as_user())] if operates and self.args.full else []
+            audited = PROJECTS | (SHARED if self.args.full else {})
+            tools.history = record.read_back(self.out, self.mine["users"], self.owner, audited).history
             list(pool.map(lambda name: record.persist(lambda: folders.download(tools, gateways[tools], "keel", name)), copied))
+            for probe in probes:
+                probe.result()
+            if operates and self.args.full:
+                operator = orders.Operator(self.owner, self.out, self.history)
+                operator.survey()
+                operator.locate_cuts(audited, (self.args.start_at + POLICY_S) * 10**6)
         for it in gateways.values():
             it.kill()
         return True
@@ -157,31 +183,95 @@ class Desk(Storm):
         self.throws = getattr(self, "throws", 0) + 1
         return random.Random(f"{self.args.seed} {self.args.me} {self.throws}")
 
-    def user(self, name):
-        user = record.User(self.out, f"{self.args.me}-{name}", self.mine["users"], self.history, self.projects)
+    def stranger(self, name, projects):
+        return record.User(self.out, f"{self.args.me}-{name}", self.mine["users"], self.history, projects)
+
+    def user(self, name, projects=None):
+        user = self.stranger(name, projects or self.projects)
         user.join(self.owner)
         return user
 
+    def owner_as_user(self):
+        owner = record.User(self.out, "owner", self.mine["users"], self.history, PROJECTS | SHARED)
+        owner.profile = self.owner
+        return owner
+
+    def use_all_features(self, operates, until):
+        """What the full storm adds on each machine of users. Its dice are apart, so the other users' are as in the storm."""
+        import folders
+        import gateway
+
+        def dice(name):
+            return sharing.MarkedDice(f"{self.args.seed} {self.args.me} {name}")
+
+        def plain_dice(name):
+            return random.Random(f"{self.args.seed} {self.args.me} {name}")
+
+        def private_user(name):
+            return self.user(name, {sharing.PRIVATE: 2})
+
+        operator = orders.Operator(self.owner, self.out, self.history)
+        with ThreadPoolExecutor(16) as pool:
+            restorer = self.user("restorer", {folders.RESTORED: 2})
+            jobs = [pool.submit(folders.restore_to_a_moment, restorer, plain_dice("restorer"), until)]
+            if operates:
+                group = [self.stranger(name, SHARED) for name in ("manager", "member")]
+                jobs += [
+                    pool.submit(self.balance, operator),
+                    pool.submit(self.split_shared, operator),
+                    pool.submit(sharing.join_and_leave, operator, *group, until),
+                    pool.submit(sharing.fill_the_quota, operator, plain_dice("quota"), until),
+                    pool.submit(lambda: sharing.change_the_key(operator, self.owner_as_user(), private_user("former"), until)),
+                ]
+            insider, piped = private_user("insider"), private_user("insider-s3")
+            door = gateway.Gateway(piped.profile, 3600)
+            jobs += [
+                pool.submit(record.work, insider, dice("insider"), until, record.ACTS + ["restore"]),
+                pool.submit(gateway.work, gateway.Client(piped, door), [sharing.PRIVATE], dice("s3"), until),
+                pool.submit(gateway.harass, door, dice("harass"), until),
+            ]
+            for job in jobs:
+                job.result()
+        door.kill()
+
+    def balance(self, operator):
+        self.reach(POLICY_S)
+        operator.order("admin", "balance", "set", *POLICY, op="policy")
+        while time.monotonic() < self.monotonic(AUDIT_S - 10):
+            operator.survey()
+            time.sleep(2)
+
+    def split_shared(self, operator):
+        for second, project in [(35, sharing.CAPPED), (56, sharing.GROUPED), (83, sharing.PRIVATE)]:
+            self.reach(second)
+            operator.order("admin", "split", "--at", f"{project}/file-2")
+
     def create(self, gateway):
+        import folders
+
+        homes, projects = {}, {**self.projects, orders.NOTES: 2}
+        if self.args.full:
+            homes[names.PROJECT] = MOVERS_HOME
+            projects |= {**SHARED, sharing.CAPPED: 2, folders.RESTORED: 2, names.PROJECT: 1}
+
         def create(name, faults):
-            record.insist(self.owner, "project", "create", name, "--faults", faults, "--home", HOME)
-            if name in record.PROJECTS:
+            privacy = ["--private"] * (name == sharing.PRIVATE)
+            record.insist(self.owner, "project", "create", name, "--faults", faults, "--home", homes.get(name, HOME), *privacy)
+            if name in [*record.PROJECTS, sharing.PRIVATE]:
                 gateway.s3.put_bucket_versioning(Bucket=name, VersioningConfiguration={"Status": "Enabled"})
 
         with ThreadPoolExecutor() as pool:
-            list(pool.map(lambda it: create(*it), {**self.projects, orders.NOTES: 2}.items()))
+            list(pool.map(lambda it: create(*it), projects.items()))
         gateway.kill()
         orders.post(self.owner, "ready", b"")
 
     def operate(self, pool, until):
         operator = orders.Operator(self.owner, self.out, self.history)
-        owner = record.User(self.out, "owner", self.mine["users"], self.history, PROJECTS)
-        owner.profile = self.owner
         return [
             pool.submit(self.move, operator),
             pool.submit(self.split, operator),
             pool.submit(self.limit, operator),
-            pool.submit(orders.erase_now_and_then, owner, "audit-counted", self.dice(), until),
+            pool.submit(orders.erase_now_and_then, self.owner_as_user(), "audit-counted", self.dice(), until),
             pool.submit(lambda dice: orders.share_and_unshare(operator, self.user("guest"), "audit-f2", dice, until), self.dice()),
         ]
 
@@ -193,7 +283,10 @@ class Desk(Storm):
         rebalanced = operator.order("admin", "rebalance", until=self.monotonic(LOSS_S))
         operator.order("admin", "drain", DRAINED, until=self.monotonic(LOSS_S))
         self.reach(LOSS_S + 3)
-        operator.mend(LOST, f"{LIAR}-p0", (self.args.start_at + LOSS_S) * 10**6)
+        operator.recover(LOST, f"{LIAR}-p0", (self.args.start_at + LOSS_S) * 10**6)
+        if self.args.full:
+            self.reach(REPLACE_S)  # Until then, the policy alone replaces the lost servers.
+        operator.order("admin", "replace", LOST)
         operator.order("admin", "remove", LOST)
         if not rebalanced:
             operator.order("admin", "rebalance")
@@ -221,7 +314,7 @@ class Desk(Storm):
 def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     verbs = parser.add_subparsers(dest="verb", required=True)
-    verbs.add_parser("faults", help="print them as JSON").add_argument("--seed", type=int, default=1)
+    verbs.add_parser("faults", help="print them as JSON")
     for verb in (verbs.add_parser("play", help="this machine's part"), verbs.add_parser("desk")):
         verb.add_argument("--hosts", type=Path, required=True)
         verb.add_argument("--me", required=True)
@@ -230,10 +323,12 @@ def main():
         verb.add_argument("--data", type=Path, required=True, help="for the servers' folders")
         verb.add_argument("--load", type=float, default=1, help="multiplies the lab's")
         verb.add_argument("--wan", default="none", help="`builtin`, unless the links are delayed already")
+    for verb in verbs.choices.values():
         verb.add_argument("--seed", type=int, default=1)
+        verb.add_argument("--full", action="store_true")
     args = parser.parse_args()
     if args.verb == "faults":
-        print(json.dumps(faults(args.seed)))
+        print(json.dumps(faults(args.seed, args.full)))
     else:
         sys.exit(not (Storm if args.verb == "play" else Desk)(args).play())
 

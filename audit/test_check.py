@@ -40,6 +40,7 @@ def true_history():
         "audit b": audit("ok", 1, "bee", path="b"),
         **kept_history(),
         **names_history(),
+        **full_history(),
     }
 
 
@@ -72,6 +73,28 @@ def names_history():
         "spared": line(4, "jo", "removal", "ok", None, "x", sent="x", save=done, removal=failed, later=done, exists=True),
         "removed": line(4, "jo", "removal", "unknown", None, "-", sent="x", save=failed, removal=done, later=failed, exists=False),
     }
+
+
+def full_history():
+    """Of a private project whose key changes at the second try, and of the full storm's other probes."""
+    ring, done = {"faults": 1, "sites": list("abcd")}, [{"text": f"{change}, because: done"} for change in ("split", "move")]
+    history = {
+        "old key": line(1, "kim", "save", "ok", 1, "s1"),
+        "first try": line(2, "own", "new_key", "unknown", what="unshare"),
+        "between": line(3, "kim", "save", "ok", 2, "s2"),
+        "second try": line(4, "own", "new_key", "ok", what="unshare"),
+        "new key": line(5, "kim", "save", "ok", 3, "s3"),
+        "former": line(6, "lee", "read_version", "failed", asked=3, without_key=True),
+        **{f"audit s{number}": audit("ok", number, f"s{number}") for number in (1, 2, 3)},
+        **{f"generation {number}": line(99, "own", "generation", "ok", number, generation=min(number, 2)) for number in (1, 2, 3)},
+        "search": line(99, None, "search", "ok", found=["public content", "public metadata"]),
+        "within": line(1, "own", "capped_save", "ok", size=6, cap=10),
+        "beyond": line(2, "own", "capped_save", "refused", size=6, cap=10),
+        "restored": line(1, "kim", "restored_folder", "ok", None, "tree", sent="tree"),
+        "policy": line(1, "own", "policy", "ok"),
+        "survey": line(2, "own", "survey", "ok", rings=[ring], decisions=done),
+    }
+    return {name: {**it, "project": "private"} for name, it in history.items()}
 
 
 ONE = {"outcome": "ok", "version": 1, "hash": "one", "size": 1}
@@ -109,6 +132,17 @@ DOCTORED = [
     ("removals_are_all_or_nothing", "spared", {"later": {"outcome": "unknown"}}),
     ("rights_hold", "k3", {"without_right": True}),
     ("rights_hold", "stranger", {"without_right": False}),
+    ("private_text_stays_private", "search", {"found": ["private metadata", "public content", "public metadata"]}),
+    ("private_text_stays_private", "search", {"found": ["public content"]}),
+    ("former_members_read_nothing_new", "former", {"outcome": "ok", "version": 3, "hash": "s3", "size": 1}),
+    ("former_members_read_nothing_new", "generation 3", {"generation": 1}),
+    ("former_members_read_nothing_new", "generation 3", {"outcome": "failed"}),
+    ("quotas_hold", "beyond", {"outcome": "ok"}),
+    ("folders_are_restored", "restored", {"hash": "other"}),
+    ("folders_are_restored", "restored", {"outcome": "failed"}),
+    ("balancing_keeps_rings_whole", "survey", {"rings": [{"faults": 1, "sites": list("abca")}]}),
+    ("balancing_keeps_rings_whole", "survey", {"rings": [{"faults": 1, "sites": list("abc")}]}),
+    ("balancing_keeps_rings_whole", "survey", {"decisions": [{"text": "split, because: done"}, {"text": "move, because: abandoned"}]}),
     ("orders_are_carried_out", "limit", {"outcome": "unknown"}),
     ("nothing_is_forged", "fresh", {"hash": "forged"}),
     ("nothing_is_forged", "fresh", {"hash": "lost"}),
@@ -152,6 +186,13 @@ class Checker(unittest.TestCase):
             history["after other file"].update(ONE)
             split = line(second, "operator", "order", "ok", project=None, cuts=[["p", cut]])
             self.assertEqual(judge([*history.values(), split]) == {}, kept)
+
+    def test_an_automatic_split_parts_only_the_files_that_it_may_lie_between(self):
+        for located, cut, kept in [(["p"], "b", True), (["p"], "c", False), ([], "c", True)]:
+            history = true_history()
+            history["after other file"].update(ONE)
+            found = line(3, "operator", "order", "ok", project=None, located=located, found_cuts=[["p", cut]])
+            self.assertEqual(judge([*history.values(), found]) == {}, kept)
 
     def test_a_history_needs_an_audit(self):
         lines = [line for line in true_history().values() if line["phase"] != "audit"]
