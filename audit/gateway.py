@@ -19,6 +19,7 @@ from urllib3.exceptions import HTTPError
 from record import PATHS, SIZES, digest, now_us
 
 PART = 5 << 20
+RESTART_S = 1  # The longest that a retry waits for a gateway that the storm is starting again.
 ACTS = ["put"] * 3 + ["race"] * 3 + ["get"] * 4 + ["lost reply", "copy", "delete"]
 
 
@@ -30,6 +31,7 @@ class Gateway:
             address = "{}:{}".format(*probe.getsockname())
         self.command = ["keel", "--json", "s3", "--listen", address, *(["--max-stale", str(stale)] if stale else [])]
         self.profile, self.stale, self.call = profile, stale, threading.local()
+        self.serving = threading.Event()
         self.start()
         config = Config(retries={"mode": "standard", "total_max_attempts": 5}, s3={"addressing_style": "path"})
         self.s3 = boto3.Session().client(
@@ -46,8 +48,10 @@ class Gateway:
         environment = {**os.environ, "KEEL_HOME": str(self.profile)}
         self.process = subprocess.Popen(self.command, env=environment, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL)
         self.environment = json.loads(self.process.stdout.readline())["environment"]
+        self.serving.set()
 
     def kill(self):
+        self.serving.clear()
         self.process.kill()
         self.process.communicate()
 
@@ -65,7 +69,11 @@ class Gateway:
         self.s3.meta.events.register("before-sign.s3", redirect)
 
     def after_attempt(self, attempts, **_):
-        """To lose a reply, it has the SDK try again after a pause, in which others may write."""
+        """To lose a reply, it has the SDK try again after a pause, in which others may write.
+
+        The SDK's own pauses are random, and can be so short that it spends all its attempts on one restart.
+        """
+        self.serving.wait(RESTART_S)
         self.call.attempts = attempts
         return 0.5 if attempts == 1 and getattr(self.call, "loses_reply", False) else None
 
