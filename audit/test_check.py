@@ -3,6 +3,7 @@
 import unittest
 
 from check import judge
+from history import ORDERS
 
 
 def line(second, user, op, outcome, version=None, content=None, **more):
@@ -94,7 +95,7 @@ def full_history():
         "policy": line(1, "own", "policy", "ok"),
         "survey": line(2, "own", "survey", "ok", rings=[ring], decisions=done),
     }
-    return {name: {**it, "project": "private"} for name, it in history.items()}
+    return {name: {**it, "project": None if it["op"] in ORDERS else "private"} for name, it in history.items()}
 
 
 ONE = {"outcome": "ok", "version": 1, "hash": "one", "size": 1}
