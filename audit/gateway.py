@@ -71,7 +71,7 @@ class Gateway:
     def after_attempt(self, attempts, **_):
         """To lose a reply, it has the SDK try again after a pause, in which others may write.
 
-        The SDK's own pauses are random, and can be so short that it spends all its attempts on one restart.
+        The SDK's own pauses add up to 0.75 s at most, so it could spend all its attempts on one restart.
         """
         self.serving.wait(RESTART_S)
         self.call.attempts = attempts

@@ -38,7 +38,7 @@ LOSS_S, END_S, AUDIT_S = 120, 165, 175
 
 # Of the full storm. The policy splits the busiest rings, but not the quiet one at MOVERS_HOME, where `mv` must stay atomic.
 POLICY = ["--period", "2s", "--busier-than", 15, "--most-rings", 32, "--rest", "20s", "--replace-after", "15s"]
-POLICY_S, REPLACE_S, MOVERS_HOME = 12, 155, "seattle"
+POLICY_S, DRAIN_S, REPLACE_S, MOVERS_HOME = 12, 55, 155, "seattle"
 COLD_DISKS = ["--set", "cluster.drop_page_cache_ms = 1000"]
 PAUSES_AND_KILLS = [
     {"at_s": 21, "do": "pause", "sites": ["boston"], "for_s": 4},
@@ -165,16 +165,18 @@ class Desk(Storm):
                 orders.wait_for(self.owner, f"calm/{name}")
 
             probes = [pool.submit(it.read_back) for it in renamers]
-            probes += [pool.submit(sharing.note_generations, self.owner_as_user())] if operates and self.args.full else []
             audited = PROJECTS | (SHARED if self.args.full else {})
+            if operates and self.args.full:
+                operator = orders.Operator(self.owner, self.out, self.history)
+                probes += [
+                    pool.submit(sharing.note_generations, self.owner_as_user()),
+                    pool.submit(operator.locate_cuts, audited, (self.args.start_at + POLICY_S) * 10**6),
+                    pool.submit(operator.survey),
+                ]
             tools.history = record.read_back(self.out, self.mine["users"], self.owner, audited).history
             list(pool.map(lambda name: record.persist(lambda: folders.download(tools, gateways[tools], "keel", name)), copied))
             for probe in probes:
                 probe.result()
-            if operates and self.args.full:
-                operator = orders.Operator(self.owner, self.out, self.history)
-                operator.survey()
-                operator.locate_cuts(audited, (self.args.start_at + POLICY_S) * 10**6)
         for it in gateways.values():
             it.kill()
         return True
@@ -276,11 +278,14 @@ class Desk(Storm):
         ]
 
     def move(self, operator):
-        """A move that is still under way when the site is lost is interrupted, and run again afterwards."""
+        """A move that is still under way when the site is lost is interrupted, and run again afterwards.
+
+        In the full storm the policy does the work of `rebalance`, and competes with `drain` and `replace`.
+        """
         spares = (host for host in self.hosts if host[3] == "spare")
         operator.add({f"{site}-spare": (site, f"{address}:{SPARE_PORT}") for _, address, site, _ in spares})
-        self.reach(25)
-        rebalanced = operator.order("admin", "rebalance", until=self.monotonic(LOSS_S))
+        self.reach(DRAIN_S if self.args.full else 25)
+        rebalanced = self.args.full or operator.order("admin", "rebalance", until=self.monotonic(LOSS_S))
         operator.order("admin", "drain", DRAINED, until=self.monotonic(LOSS_S))
         self.reach(LOSS_S + 3)
         operator.recover(LOST, f"{LIAR}-p0", (self.args.start_at + LOSS_S) * 10**6)
