@@ -604,3 +604,12 @@ unlocks before it closes. The test is unchanged.
   (`s3/src/bucket/commit.rs`), and each try begins anew. The object had over 200.
 - **Change** (6b23fe8). It searches only back to the start of the upload. That is less work, but is not shown to be the cure.
 - **Test.** `updates_get_answers`, in `audit/machines.py storm`. It was seen once, on separate machines.
+
+## A power cut kept a pack from being rewritten
+
+- **Symptom.** In the audit's storms an honest primary warned that a pack "cannot be read through", and again after each restart. No data was lost, but
+  that pack's waste would never have come back. In one such pack, 20 bytes of a label ended at a block's boundary, and zeros followed.
+- **Cause.** A discarded chunk was punched out with its label. ext4 frees the hole's whole blocks in its journal, but zeroes the two partial blocks
+  at its ends only in the page cache. After a power cut the compactor met bytes that were neither a label nor zeros, and so left the pack alone.
+- **Fix.** The hole begins after the label, so the compactor steps over whatever is left of the chunk. A sync after the punch would only have made the window shorter.
+- **Test.** `a_pack_is_rewritten_after_a_power_cut_has_left_the_end_of_a_hole_as_it_was`.

@@ -70,7 +70,8 @@ on that very chunk, and the version expires first, that upload fails and saves n
 
 A hole frees only whole blocks, so it does nothing for a chunk of 1 KiB. A pack is rewritten once a third of it is waste.
 It is walked from label to label. Searching it for chunks, as a restart does with a pack's tail, could mistake a user's file
-that holds a pack for the real thing, and skip a live chunk. If anything but a label or a hole turns up, the pack stays.
+that holds a pack for the real thing, and skip a live chunk. If anything but a label or zeros turns up, the pack stays.
+A hole keeps its label, since [a power cut can leave a hole half made](bugs-found.md#a-power-cut-kept-a-pack-from-being-rewritten).
 
 ## Measured
 

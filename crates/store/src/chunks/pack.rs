@@ -3,6 +3,7 @@
 
 use std::fs::File;
 use std::io::{self, BufRead, BufReader, BufWriter, Read, Write};
+use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
 
@@ -35,6 +36,11 @@ pub struct Writer {
 impl Place {
     pub fn end(self) -> u64 {
         u64::from(self.offset) + LABEL_BYTES as u64 + u64::from(self.size)
+    }
+
+    /// Where in the pack the chunk's own bytes are, after the label.
+    pub fn content(self) -> Range<u64> {
+        self.end() - u64::from(self.size)..self.end()
     }
 
     /// `None` unless the pack holds there a chunk that matches its label.
@@ -75,7 +81,7 @@ impl Writer {
     }
 }
 
-/// Goes through a pack from label to label, over the holes.
+/// Goes through a pack from label to label. A chunk that has become a hole still has its label.
 pub struct Labels {
     pack: u64,
     file: BufReader<File>,

@@ -68,6 +68,22 @@ fn a_wasteful_pack_is_rewritten_while_its_other_chunks_stay_readable() {
 }
 
 #[test]
+fn a_pack_is_rewritten_after_a_power_cut_has_left_the_end_of_a_hole_as_it_was() {
+    let server = packed();
+    let first = files_in(&server.path("packs")).remove(0);
+    let before = std::fs::read(&first).unwrap();
+    server.start().discard(0);
+    // The file system frees a hole's whole blocks at once, and zeroes the rest only in the page cache.
+    let last_block = nth(0).1.len() / 4096 * 4096;
+    let pack = std::fs::File::options().write(true).open(&first).unwrap();
+    pack.write_all_at(&before[last_block..], last_block as u64).unwrap();
+    let running = server.start();
+    (1..CHUNKS / 2).for_each(|number| running.discard(number));
+    wait_until(|| !first.exists());
+    assert_eq!(running.readable(), Vec::from_iter(CHUNKS / 2..CHUNKS));
+}
+
+#[test]
 fn a_pack_with_a_damaged_label_is_left_alone() {
     let server = packed();
     drop(server.start());

@@ -70,11 +70,13 @@ impl Kept {
     }
 
     /// Punches out chunks that were discarded. The index is synced first, or after a crash it could list a hole.
+    ///
+    /// A chunk's label stays. A power cut can undo the zeroing of a hole's first and last blocks, and the compactor
+    /// needs the label to step over what is left there.
     pub fn free(&self, places: &[Place]) -> io::Result<()> {
         self.index.sync()?;
         for place in places {
-            let range = u64::from(place.offset)..place.end();
-            match device::punch(&device::numbered(&self.folder, place.pack), range) {
+            match device::punch(&device::numbered(&self.folder, place.pack), place.content()) {
                 Err(error) if error.kind() != io::ErrorKind::NotFound => {
                     tracing::warn!("cannot free the space of a chunk in pack {}: {error}", place.pack);
                 }
