@@ -89,7 +89,10 @@ impl Seat {
 
     pub(super) fn on_checked(&mut self, step: &mut Step, checked: Checked) {
         let block = &checked.orphan.parcel.block;
-        let (parent_is_held, view) = (self.chain.holds(&block.head.parent), block.batch.view);
+        let parent_is_held = self.chain.holds(&block.head.parent);
+        // Each epoch has views of its own, and a block may be checked after its epoch has ended.
+        let is_of_this_view =
+            (block.head.epoch, block.batch.view) == (self.pbft.committee().epoch, self.pbft.view());
         if self.rules_for(step, block).is_none() || self.chain.holds(&checked.hash) {
             return;
         }
@@ -98,7 +101,7 @@ impl Seat {
             Some(Ok(executed)) if parent_is_held => {
                 self.hold(step, checked.hash, checked.orphan.parcel, executed, origin == Origin::Vouched);
             }
-            Some(Err(Error::Invalid(why))) if origin == Origin::Proposed && view == self.pbft.view() => {
+            Some(Err(Error::Invalid(why))) if origin == Origin::Proposed && is_of_this_view => {
                 self.pacemaker.on_invalid_proposal();
                 step.blame(Peer::Server(self.pbft.leader()), why);
             }

@@ -1,11 +1,13 @@
 //! Heavy blocks are executed on worker threads, and anything may happen meanwhile.
 
-use keel_machine::{Action, Event, Input};
+use std::sync::Arc;
+
+use keel_machine::{Action, Event, Input, Notice, RareEvent};
 use keel_proof::Phase::{Commit, Prepare};
-use keel_proof::{Head, View};
+use keel_proof::{Certificate, Hash, Head, Succession, View};
 use keel_ring::OFFLOAD_WEIGHT;
 use keel_rules::ENTRY_WEIGHT;
-use keel_wire::ring::ToMember;
+use keel_wire::ring::{Standing, ToMember};
 
 use crate::peers::futile;
 use crate::stage::{MOMENT, Stage};
@@ -87,4 +89,29 @@ fn a_block_that_was_drafted_in_an_earlier_view_is_not_proposed_and_its_requests_
     let all = proposals(&stage);
     assert!(all[earlier.len()..].iter().all(|(view, block)| *view == View(4) && block.batch.view == View(4)));
     assert!(entries.iter().all(|entry| all.iter().any(|(_, block)| block.batch.entries.contains(entry))));
+}
+
+#[test]
+fn an_invalid_block_of_an_epoch_that_has_ended_is_not_blamed_on_the_next_epochs_leader() {
+    let mut stage = Stage::new(3);
+    let genesis = stage.peers.genesis.clone();
+    let head = heavy_child(&mut stage, &genesis);
+    let mut parcel = stage.peers.parcel(&head.hash()).unwrap();
+    Arc::make_mut(&mut parcel.block).head.root = Hash::default();
+    stage.workers_are_stuck = true;
+    stage.hear(0, ToMember::Propose { view: View(0), parcel });
+    assert_eq!(jobs(&stage), 1);
+
+    // The next epoch has a view 0 too, which another member leads.
+    let mut next = stage.peers.rules.committee.successor(View(0));
+    next.members.swap(0, 1);
+    let successors = vec![next];
+    let last = Head { handover: Some(Head::digest_of_successors(&successors)), ..head };
+    let certificate = Certificate(stage.peers.quorum(&[0, 1, 2], Commit, 0, &last));
+    let successions = vec![Succession::Handover { certificate, successors, split: None }];
+    stage.answer(&[1], Standing { successions, ..stage.standing() });
+    assert!(stage.noticed(RareEvent::EnteredEpoch));
+    stage.free_the_workers();
+    assert!(!stage.actions.iter().any(|it| matches!(it, Action::Notice(Notice::Misbehaved { .. }))));
+    assert_eq!(stage.complaint(), None);
 }
