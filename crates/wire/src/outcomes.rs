@@ -4,12 +4,13 @@
 //! certificate too. Each answer is taken out again whole, and verified like any other.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use keel_proof::{Answer, Certificate, Proof};
+use keel_proof::{Answer, Blob, Certificate, Proof};
 
 use crate::Tag;
 
 /// These limits bound the work that one reply can cause, since each answer is verified by itself.
 const MOST_ANSWERS: usize = 64;
+const MOST_NODES: usize = u8::MAX as usize;
 const MOST_NODES_IN_A_PROOF: usize = 32;
 const MOST_NODE_BYTES: usize = 8 * 1024;
 
@@ -33,7 +34,7 @@ impl Outcomes {
         let nodes = &mut self.nodes.0;
         let fits = self.proofs.len() < MOST_ANSWERS
             && proof.len() <= MOST_NODES_IN_A_PROOF
-            && nodes.len() + proof.len() <= usize::from(u8::MAX)
+            && nodes.len() + proof.len() <= MOST_NODES
             && proof.iter().all(|node| node.len() <= MOST_NODE_BYTES);
         if fits {
             // Proofs from one state share their nodes' memory, so comparing addresses finds the repeats.
@@ -51,10 +52,12 @@ impl Outcomes {
 
     /// A node that is not there, or is beyond a limit, is left out. That proof then fails.
     pub fn answers(&self) -> impl Iterator<Item = (Tag, Answer)> {
-        let node =
-            |place: &u8| self.nodes.0.get(usize::from(*place)).filter(|it| it.len() <= MOST_NODE_BYTES);
+        // The nodes of a decoded reply share one buffer, which a liar could pad. A program may keep an answer for long.
+        let copy = |node: &Blob| (node.len() <= MOST_NODE_BYTES).then(|| Blob::from(node.to_vec()));
+        let nodes = Vec::from_iter(self.nodes.0.iter().take(MOST_NODES).map(copy));
         self.proofs.iter().take(MOST_ANSWERS).map(move |(tag, places)| {
-            let proof = Proof(places.iter().take(MOST_NODES_IN_A_PROOF).filter_map(node).cloned().collect());
+            let node = |place: &u8| nodes.get(usize::from(*place))?.clone();
+            let proof = Proof(places.iter().take(MOST_NODES_IN_A_PROOF).filter_map(node).collect());
             (*tag, Answer { successions: Vec::new(), certificate: self.certificate.clone(), proof })
         })
     }

@@ -57,7 +57,8 @@ impl ProofCache {
         for node in visited {
             self.nodes.entry(NodeId::of(&node.hash())).or_insert_with(|| {
                 self.bytes += node.bytes().len();
-                node
+                // The nodes of a reply share one buffer, all of which a cached node would keep in memory uncounted.
+                Arc::new(node.copy())
             });
         }
         if self.bytes >= GENERATION_BYTES {

@@ -476,3 +476,15 @@ fn users_spread_over_the_sites_secondaries_while_one_says_that_it_is_crowded() {
     stage.pass(Duration::from_secs(30));
     assert_eq!(asked_by_many(&mut stage), [(first, id)]);
 }
+
+#[test]
+fn a_cached_node_does_not_keep_the_rest_of_its_reply_in_memory() {
+    let (ring, _, two, mut stage) = two_versions();
+    let (server, read) = stage.read(&ring, PLAIN);
+    let reply: Reply = borsh::from_slice(&encode(&honest(&two, &read, b"two"))).unwrap();
+    let Reply::Answer { answer, .. } = &reply else { unreachable!() };
+    let part_of_the_buffer = answer.proof.0[0].clone();
+    stage.reply(server, reply);
+    assert!(matches!(stage.result(), Some(Ok(_))));
+    assert!(part_of_the_buffer.0.is_unique());
+}

@@ -56,6 +56,12 @@ impl Node {
         Ok(Self { hash: hash(&bytes), bytes, offsets, held: RwLock::default(), flushed: true.into() })
     }
 
+    /// The same node as if freshly decoded, in a buffer of its own.
+    pub fn copy(&self) -> Self {
+        let (hash, bytes, offsets) = (self.hash, self.bytes.to_vec().into(), self.offsets);
+        Self { hash, bytes, offsets, held: RwLock::default(), flushed: true.into() }
+    }
+
     /// A node that exists only in memory.
     pub(super) fn new<'a>(
         level: u8,

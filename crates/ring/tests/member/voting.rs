@@ -219,6 +219,11 @@ fn the_updates_of_one_connection_and_block_share_replies_and_each_has_its_own_pr
         assert!(matches!(*found.unwrap(), Found::Outcome(Some(_))));
     }
 
+    // A program may keep an answer, which must not keep in memory whatever else a liar put into the reply.
+    let received = replies[0].nodes.0.iter().map(|node| node.as_ptr()).collect::<Vec<_>>();
+    let mut kept = replies[0].answers().flat_map(|(_, answer)| answer.proof.0);
+    assert!(kept.all(|node| !received.contains(&node.as_ptr())));
+
     // A liar cannot make a client verify one large node, or one reply, without end.
     let (nodes, proofs) =
         (Proof(vec![vec![0; 1 << 20].into(), vec![0].into()]), vec![(Tag(0), [0, 1, 2].repeat(1000)); 1000]);
