@@ -95,12 +95,8 @@ impl Refill {
         self.delivered.insert(from, turn.now.instant);
         for wanted in &waiters {
             let took = turn.now.instant.since(wanted.asked);
-            let has_queued = took > turn.place.round_trip(from) + QUEUED;
-            self.window.end(
-                wanted.bytes,
-                if has_queued { Feedback::Queued } else { Feedback::Prompt },
-                WINDOW_BYTES,
-            );
+            let delay = took.saturating_sub(turn.place.round_trip(from));
+            self.window.end(wanted.bytes, feedback_from(delay), WINDOW_BYTES);
         }
         for walk in waiters.into_iter().filter_map(|wanted| wanted.parked) {
             self.open(*walk, &bytes);
@@ -203,5 +199,30 @@ impl Refill {
                 self.queue.push_front(*walk);
             }
         }
+    }
+}
+
+/// `delay` is the time that an answer took, beyond the round trip.
+fn feedback_from(delay: Duration) -> Feedback {
+    if delay > QUEUED { Feedback::Queued } else { Feedback::Prompt }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Fills the window, has all of it answered, and gives how many chunks that was.
+    fn round(window: &mut Window, delay: Duration) -> usize {
+        let asked = std::iter::from_fn(|| window.has_room().then(|| window.begin(1))).count();
+        (0..asked).for_each(|_| window.end(1, feedback_from(delay), WINDOW_BYTES));
+        asked
+    }
+
+    #[test]
+    fn the_window_widens_to_what_a_source_will_queue_and_narrows_again_when_answers_are_late() {
+        let mut window = Window::new(*WINDOW_BYTES.start(), LEAST_CHARGE);
+        let first = round(&mut window, Duration::ZERO);
+        assert_eq!((0..30).map(|_| round(&mut window, Duration::ZERO)).max(), Some(MOST_CHUNKS));
+        assert_eq!((0..30).map(|_| round(&mut window, 2 * QUEUED)).min(), Some(first));
     }
 }

@@ -116,6 +116,12 @@ fn a_client_is_not_answered_under_the_head_that_ended_an_epoch_once_the_next_has
     world.save("b", b"later");
     world.run(ms(30));
     assert_eq!(head_after(&mut world, server, handover, Height(0)), (Epoch(1), world.ring.height()));
+
+    // A client that has not heard of the next epoch needs the succession, whatever it holds.
+    let held = Held { head: Some(handover), nodes: Vec::new() };
+    let read = Read { epoch: Epoch(0), held, ..world.reading("a") };
+    let Reply::Answer { answer, .. } = world.read(server, &read) else { panic!("no whole answer") };
+    assert_eq!((answer.successions.len(), answer.certificate.head.height), (1, world.ring.height()));
 }
 
 #[test]
