@@ -1,67 +1,146 @@
-//! The handshakes that are under way, and when there is room for another.
+//! The connections that have not yet said who they are, and which of them makes way for a new one.
 //!
-//! A connection that says nothing must not keep others out, so the oldest handshake makes way for a new one. But after
-//! a restart thousands of clients dial at once. If each were accepted at once, it would displace a handshake before
-//! that could end, and all would dial again for ever. So the crowd waits in the kernel's queue, which costs nothing.
+//! No connection is left waiting in the kernel's queue for a place here. That queue is shared by all who dial, so
+//! whoever filled it would keep everyone out. Instead, the address that holds the most places gives up its oldest.
+//!
+//! After a restart thousands of clients dial at once. If each displaced a handshake before that could end, all would
+//! dial again for ever. So a young handshake makes way only for an address that holds fewer places, and otherwise the
+//! new connection is closed.
 
-use std::collections::BTreeMap;
+use std::cmp::Reverse;
+use std::collections::{HashMap, VecDeque};
 use std::convert::Infallible;
+use std::net::{IpAddr, Ipv6Addr};
 use std::time::{Duration, Instant};
 
 use tokio::sync::oneshot;
 
 use super::Lease;
 
-const MOST: usize = 1024;
+/// For each of the two stages.
+const PLACES: usize = 1024;
 
-/// A handshake makes way only after this long, which covers the longest round trip.
+/// This covers the longest round trip.
 const PROTECTED_FOR: Duration = Duration::from_millis(400);
 
-/// Ends when the handshake has had to make way.
+/// One subscriber is commonly given all the IPv6 addresses that share this many leading bits.
+const IPV6_PREFIX_BITS: u32 = 48;
+
+/// Ends when the connection has had to make way.
 pub(super) type Displaced = oneshot::Receiver<Infallible>;
 
-/// By the number of the connection, so oldest first, each with when it began.
-#[derive(Default)]
-pub(super) struct Handshakes(BTreeMap<u64, (Instant, Lease)>);
+/// The connections at one stage of the handshake.
+pub(super) struct Handshakes {
+    protected_for: Duration,
+    /// Oldest first, and never empty.
+    by_source: HashMap<IpAddr, VecDeque<Place>>,
+    taken: usize,
+}
+
+struct Place {
+    connection: u64,
+    began: Instant,
+    _lease: Lease,
+}
 
 impl Handshakes {
-    pub fn has_room(&self, now: Instant) -> bool {
-        let oldest = self.0.values().next().filter(|_| self.0.len() >= MOST);
-        oldest.is_none_or(|(began, _)| now >= *began + PROTECTED_FOR)
+    /// For connections that have sent nothing. An honest dialer speaks at once, so these need no protection.
+    pub fn silent() -> Self {
+        Self { protected_for: Duration::ZERO, by_source: HashMap::new(), taken: 0 }
     }
 
-    pub fn begin(&mut self, now: Instant, number: u64) -> Displaced {
-        let (lease, displaced) = oneshot::channel();
-        self.0.insert(number, (now, lease));
-        if self.0.len() > MOST {
-            self.0.pop_first();
+    /// For connections that have sent their first byte.
+    pub fn begun() -> Self {
+        Self { protected_for: PROTECTED_FOR, ..Self::silent() }
+    }
+
+    /// `None` if there is no place for the connection.
+    pub fn enter(&mut self, now: Instant, from: IpAddr, connection: u64) -> Option<Displaced> {
+        let source = source_of(from);
+        if self.taken >= PLACES {
+            let own = self.by_source.get(&source).map_or(0, VecDeque::len);
+            let (&hoarder, places) =
+                self.by_source.iter().max_by_key(|(_, places)| (places.len(), Reverse(places[0].began)))?;
+            if places.len() <= own + 1 && now < places[0].began + self.protected_for {
+                return None;
+            }
+            self.leave(hoarder, places[0].connection);
         }
-        displaced
+        let (_lease, displaced) = oneshot::channel();
+        self.by_source.entry(source).or_default().push_back(Place { connection, began: now, _lease });
+        self.taken += 1;
+        Some(displaced)
     }
 
-    pub fn end(&mut self, number: u64) {
-        self.0.remove(&number);
+    /// Does nothing if the connection has been displaced.
+    pub fn leave(&mut self, from: IpAddr, connection: u64) {
+        let source = source_of(from);
+        let Some(places) = self.by_source.get_mut(&source) else { return };
+        let Some(at) = places.iter().position(|place| place.connection == connection) else { return };
+        places.remove(at);
+        self.taken -= 1;
+        if places.is_empty() {
+            self.by_source.remove(&source);
+        }
+    }
+}
+
+fn source_of(address: IpAddr) -> IpAddr {
+    match address.to_canonical() {
+        IpAddr::V6(address) => Ipv6Addr::from(address.to_bits() & !(u128::MAX >> IPV6_PREFIX_BITS)).into(),
+        address => address,
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use std::net::Ipv4Addr;
+
     use tokio::sync::oneshot::error::TryRecvError;
 
     use super::*;
 
+    fn ipv4(number: u64) -> IpAddr {
+        Ipv4Addr::from_bits(number as u32).into()
+    }
+
     #[test]
     fn a_crowd_displaces_a_handshake_only_after_a_round_trip() {
-        let (mut handshakes, began) = (Handshakes::default(), Instant::now());
-        let (mut first, mut crowd) = (handshakes.begin(began, 0), 1..12_000);
-        for (ms, expected) in
-            [(0, TryRecvError::Empty), (300, TryRecvError::Empty), (400, TryRecvError::Closed)]
-        {
-            let now = began + Duration::from_millis(ms);
-            while let Some(number) = handshakes.has_room(now).then(|| crowd.next()).flatten() {
-                handshakes.begin(now, number);
+        for address_of in [ipv4, |_| ipv4(0)] {
+            let (mut handshakes, began) = (Handshakes::begun(), Instant::now());
+            let (mut first, mut crowd) = (handshakes.enter(began, address_of(0), 0).unwrap(), 1..);
+            for (ms, expected) in
+                [(0, TryRecvError::Empty), (300, TryRecvError::Empty), (400, TryRecvError::Closed)]
+            {
+                for number in crowd.by_ref().take(2 * PLACES) {
+                    handshakes.enter(began + Duration::from_millis(ms), address_of(number), number);
+                }
+                assert_eq!(first.try_recv(), Err(expected));
             }
-            assert_eq!(first.try_recv(), Err(expected));
         }
+    }
+
+    #[test]
+    fn a_flood_from_one_network_neither_keeps_out_nor_displaces_another_address() {
+        let flooder = |number| Ipv6Addr::new(0x2001, 0xdb8, 0, number as u16, 0, 0, 0, 1).into();
+        for mut handshakes in [Handshakes::silent(), Handshakes::begun()] {
+            let (began, mut honest) = (Instant::now(), Vec::new());
+            for number in 0..20_000 {
+                let now = began + Duration::from_micros(50 * number);
+                if number % 1000 == 999 {
+                    honest.push(handshakes.enter(now, ipv4(0), number).unwrap());
+                } else {
+                    handshakes.enter(now, flooder(number), number);
+                }
+            }
+            assert!(honest.iter_mut().all(|it| it.try_recv() == Err(TryRecvError::Empty)));
+            assert_eq!(handshakes.by_source.values().map(VecDeque::len).sum::<usize>(), PLACES);
+        }
+    }
+
+    #[test]
+    fn silent_connections_make_way_at_once_even_for_their_own_address() {
+        let (mut handshakes, now) = (Handshakes::silent(), Instant::now());
+        assert!((0..2 * PLACES as u64).all(|number| handshakes.enter(now, ipv4(0), number).is_some()));
     }
 }

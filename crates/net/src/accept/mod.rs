@@ -1,6 +1,6 @@
 //! The accepting side of links: who may connect, and how many.
 //!
-//! Strangers cannot crowd members out. A handshake that is still going makes way for a new one, each
+//! Strangers cannot crowd members out. Addresses share the places for handshakes, each
 //! server has a place of its own for each lane, and only clients are counted against a limit. Handshakes have a
 //! thread of their own, so a flood of them delays no established link.
 
@@ -13,7 +13,7 @@ mod turns;
 use std::collections::HashMap;
 use std::convert::Infallible;
 use std::future::poll_fn;
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
@@ -31,7 +31,7 @@ use tokio_rustls::{TlsAcceptor, server::TlsStream};
 
 use self::arriving::Arriving;
 pub(crate) use self::clients::Clients;
-use self::handshakes::{Displaced, Handshakes};
+use self::handshakes::Handshakes;
 use self::reader::Reader;
 use self::turns::{Turns, in_turn};
 use crate::dial::{HANDSHAKE, IDLE, unused_for};
@@ -44,8 +44,6 @@ use crate::{Buffers, Endpoint, Frame, LinkError, Meter, Refusal, Wan, frame, hau
 
 /// After this many new connections, the handshakes' thread first does the work that it has.
 pub(crate) const ACCEPTS_IN_A_ROW: u64 = 32;
-/// How often to look for room for another handshake.
-const LOOK_AGAIN: Duration = Duration::from_millis(5);
 
 const BETWEEN_WARNINGS: Duration = Duration::from_secs(10);
 
@@ -97,6 +95,8 @@ pub(crate) struct Acceptor<I> {
     directory: Arc<RwLock<Arc<Directory>>>,
     wan: Option<Arc<dyn Wan>>,
     inbox: Arc<I>,
+    /// The connections that have sent nothing yet, and those that are in their handshakes.
+    silent: Mutex<Handshakes>,
     handshakes: Mutex<Handshakes>,
     servers: Arc<Servers>,
     clients: Arc<Clients>,
@@ -116,7 +116,7 @@ impl<I: Inbox> Acceptor<I> {
         inbox: Arc<I>,
     ) -> Self {
         let (tls, meter) = (endpoint.credentials.acceptor(), Arc::clone(endpoint.meter()));
-        let (handshakes, turns, warned) = Default::default();
+        let (turns, warned) = Default::default();
         let (arriving, client_frame_bytes) = (Arriving::new(buffers.arriving), buffers.client_frame);
         Self {
             tls,
@@ -124,7 +124,8 @@ impl<I: Inbox> Acceptor<I> {
             directory,
             wan,
             inbox,
-            handshakes,
+            silent: Mutex::new(Handshakes::silent()),
+            handshakes: Mutex::new(Handshakes::begun()),
             servers,
             clients,
             arriving,
@@ -135,14 +136,15 @@ impl<I: Inbox> Acceptor<I> {
     }
 
     pub async fn run(self: Arc<Self>, listener: TcpListener) {
-        for number in 0.. {
-            self.wait_for_room(number).await;
+        for number in 0_u64.. {
+            if number.is_multiple_of(ACCEPTS_IN_A_ROW) {
+                _ = haul::run(&haul::GREETER, async { Ok(()) }).await;
+            }
             match listener.accept().await {
                 Ok((stream, address)) => {
-                    let displaced = self.handshakes.lock().begin(Instant::now(), number);
                     let acceptor = Arc::clone(&self);
                     tokio::spawn(async move {
-                        let Err(error) = acceptor.attend(number, stream, displaced).await;
+                        let Err(error) = acceptor.attend(number, stream, address.ip()).await;
                         acceptor.log(address, &error);
                     });
                 }
@@ -151,16 +153,6 @@ impl<I: Inbox> Acceptor<I> {
                     sleep(Duration::from_millis(100)).await;
                 }
             }
-        }
-    }
-
-    /// Waits until one more handshake would not spoil those that are under way.
-    async fn wait_for_room(&self, number: u64) {
-        if number.is_multiple_of(ACCEPTS_IN_A_ROW) {
-            _ = haul::run(&haul::GREETER, async { Ok(()) }).await;
-        }
-        while !self.handshakes.lock().has_room(Instant::now()) {
-            sleep(LOOK_AGAIN).await;
         }
     }
 
@@ -182,12 +174,12 @@ impl<I: Inbox> Acceptor<I> {
         self: &Arc<Self>,
         number: u64,
         stream: TcpStream,
-        displaced: Displaced,
+        from: IpAddr,
     ) -> Result<Infallible, LinkError> {
         let _counted = self.meter.count_connection();
-        let shaken = self.handshake(stream, displaced).await;
-        self.handshakes.lock().end(number);
-        let (mut connection, key, greeting) = shaken?;
+        in_stage(&self.silent, from, number, async { Ok(stream.peek(&mut [0]).await?) }).await?;
+        let (mut connection, key, greeting) =
+            in_stage(&self.handshakes, from, number, self.handshake(stream)).await?;
         let hello = Hello::check(&greeting, &key, &self.directory.read());
         let hello = match hello {
             Ok(hello) => hello,
@@ -262,22 +254,15 @@ impl<I: Inbox> Acceptor<I> {
     }
 
     /// Gives the dialer's key and its first frame.
-    async fn handshake(
-        &self,
-        stream: TcpStream,
-        displaced: Displaced,
-    ) -> Result<(Connection, PublicKey, Vec<u8>), LinkError> {
+    async fn handshake(&self, stream: TcpStream) -> Result<(Connection, PublicKey, Vec<u8>), LinkError> {
         let (tls, stream) = (self.tls.clone(), stream.into_std()?);
-        let steps = haul::run(&haul::GREETER, async move {
+        haul::run(&haul::GREETER, async move {
             let mut connection = tls.accept(socket::prepare(TcpStream::from_std(stream)?)?).await?;
             let key = tls::peer_key(connection.get_ref().1).ok_or(LinkError::Garbage)?;
             let greeting = frame::read(&mut connection, GREETING_BYTES).await?;
             Ok((connection, key, greeting))
-        });
-        tokio::select! {
-            shaken = timeout(HANDSHAKE, steps) => shaken.unwrap_or(Err(LinkError::TimedOut)),
-            _ = displaced => Err(LinkError::TimedOut),
-        }
+        })
+        .await
     }
 
     async fn converse(
@@ -319,6 +304,22 @@ impl<I: Inbox> Acceptor<I> {
             () = idle => Err(LinkError::Idle),
         }
     }
+}
+
+/// Runs one stage of a new connection, unless it finds no place there, has to make way, or takes too long.
+async fn in_stage<T>(
+    stage: &Mutex<Handshakes>,
+    from: IpAddr,
+    connection: u64,
+    steps: impl Future<Output = Result<T, LinkError>>,
+) -> Result<T, LinkError> {
+    let displaced = stage.lock().enter(Instant::now(), from, connection).ok_or(LinkError::Closed)?;
+    let result = tokio::select! {
+        result = timeout(HANDSHAKE, steps) => result.unwrap_or(Err(LinkError::TimedOut)),
+        _ = displaced => Err(LinkError::TimedOut),
+    };
+    stage.lock().leave(from, connection);
+    result
 }
 
 fn answer(welcome: Welcome) -> Frame {

@@ -103,8 +103,22 @@ mod tests {
 
     use super::*;
 
-    /// How many steps of this length the connections of these users, each with a sponsor, take while a vote takes 20.
+    fn account(user: u32, sponsor: u32) -> Account {
+        let [key, sponsor] = [user, sponsor].map(|number| PublicKey(Hash::of("user", &number).0));
+        Account::User(KnownUser { key, sponsor })
+    }
+
     async fn steps_beside_a_vote(users: impl Iterator<Item = (u32, u32)>, step: Duration) -> usize {
+        steps_beside(None, users, step).await
+    }
+
+    /// How many steps of this length the connections of these users, each with a sponsor, take while one other
+    /// connection takes 20. That connection is a server's, unless it has an account.
+    async fn steps_beside(
+        other: Option<Account>,
+        users: impl Iterator<Item = (u32, u32)>,
+        step: Duration,
+    ) -> usize {
         let (turns, steps) = (Arc::new(Turns::default()), Arc::new(AtomicUsize::new(0)));
         for (user, sponsor) in users {
             let (turns, steps) = (Arc::clone(&turns), Arc::clone(&steps));
@@ -116,17 +130,19 @@ mod tests {
                     yield_now().await;
                 }
             };
-            let [key, sponsor] = [user, sponsor].map(|number| PublicKey(Hash::of("user", &number).0));
-            let user = KnownUser { key, sponsor };
-            tokio::spawn(in_turn(busy, move || turns.of(Account::User(user), false)));
+            tokio::spawn(in_turn(busy, move || turns.of(account(user, sponsor), false)));
         }
-        let vote = async move {
+        let twenty_steps = async move {
             for _ in 0..20 {
                 yield_now().await;
             }
             steps.load(SeqCst)
         };
-        tokio::spawn(vote).await.unwrap()
+        let task = match other {
+            Some(account) => tokio::spawn(in_turn(twenty_steps, move || turns.of(account, false))),
+            None => tokio::spawn(twenty_steps),
+        };
+        task.await.unwrap()
     }
 
     #[tokio::test]
@@ -139,6 +155,13 @@ mod tests {
         assert!(
             (1..=2000).contains(&steps_beside_a_vote((0..5000).map(|user| (user, 0)), LONG_STEP / 2).await)
         );
+    }
+
+    /// The limit on all clients together hides the sponsor's own limit from a vote, but not from another user.
+    #[tokio::test]
+    async fn the_many_keys_of_one_sponsor_leave_turns_for_another_user() {
+        let (other, keys) = (account(5000, 1), (0..5000).map(|user| (user, 0)));
+        assert!((1..=2000).contains(&steps_beside(Some(other), keys, LONG_STEP / 2).await));
     }
 
     #[tokio::test]
