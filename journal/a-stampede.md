@@ -56,7 +56,19 @@ We started one server on loopback, under 12,000 dialling clients in one process.
 | both (kept) | all after 8 s |
 
 The 400 ms are for the wide area, which this trial lacks: a fast server starts 1,024 handshakes in less than one long round trip. That is reasoned, and not measured.
-The price is that silent connections, at over 2,560 a second, now fill the kernel's queue, where before they were accepted and displaced.
+
+**Leaving the crowd in the kernel's queue was a mistake.** With 1,024 places kept for 400 ms each, the server accepted 2,560 connections a second, and a stranger who opened more kept the queue full. Now
+no connection waits for a place. Connections that have sent nothing have places of their own, with no protection. One byte would defeat that, so addresses share the places too, and a connection
+that can displace none is closed. Here 40 clients dial once each, on loopback, while a stranger opens 8,300 connections a second. The machine was crowded, and there were two runs before and one after.
+
+| the stranger's connections | before: clients answered | their median wait, ms | after: answered | median, ms |
+|---|---|---|---|---|
+| say nothing | 30, 30 | 2,602, 2,364 | 40 | 1 |
+| send one byte, from another address | 28, 28 | 1,615, 1,614 | 40 | 2 |
+| send one byte, from the clients' own address | 24, 29 | 1,610, 1,622 | 14 | 3 |
+
+In the last row more first tries fail than before, but at once, so the client can dial again sooner. A crowd of 8,000 clients was connected after 7.5 s, against 5.4 and 6.4 s before.
+A stranger who keeps the handshakes' thread busy with real handshakes still fills the kernel's queue.
 
 ## Which mechanisms are missed
 

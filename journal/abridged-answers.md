@@ -15,6 +15,7 @@ An answer to a read of 4,096 bytes took 7.9 kB: about 1 kB of certificate and 2.
 
 The client walks its cached nodes from the root under which it last read the project, and names those on the way to the file. It keeps them until the read ends, so
 eviction cannot spoil an answer. The verifier takes a held node only where a verified parent has its full hash, and a program still gets the whole proof as evidence.
+The cache keeps a copy of each node: a reply's nodes share one buffer, so at first a cached leaf kept a whole proof in memory and counted only as itself.
 Only reads of one version are abridged. A scan could visit a held node any number of times, and a fresh read is rare.
 
 `one-cache.toml`, one run each, in bytes for a read:
@@ -49,3 +50,7 @@ Twice a second, each follower of each ring renewed its seat and asked a witness 
 parent that hides a save must stop passing those on. While the last push was empty and is under 1.5 s old, a follower now asks once in 8 s, which leaves 1.4 messages a second.
 
 The price: the first save after a quiet spell can be hidden for up to 1 s longer, and a follower that dies then keeps its seat for up to 10 s in place of 2.
+
+With this change, "current after" in `cargo xtask sim caches "members: Pause"` rose from 1,260 to 2,280 ms, and we suspected the idle rule. But that trial's ring is never idle. The idle catalog's
+followers send less, which changes the seed's later draws. In seed 0 every follower has a working parent after 1.1 s. One then moves back up to a nearer member, twice, and after
+each move trails by 214 to 239 ms for up to three surveys, where the bar is 200. The last such survey is at 2,280 ms.

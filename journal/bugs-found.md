@@ -613,3 +613,10 @@ unlocks before it closes. The test is unchanged.
   at its ends only in the page cache. After a power cut the compactor met bytes that were neither a label nor zeros, and so left the pack alone.
 - **Fix.** The hole begins after the label, so the compactor steps over whatever is left of the chunk. A sync after the punch would only have made the window shorter.
 - **Test.** `a_pack_is_rewritten_after_a_power_cut_has_left_the_end_of_a_hole_as_it_was`.
+
+## A new epoch's leader was blamed for the last leader's block
+
+- **Symptom.** Found by reading. A member took a leader for a liar, though that leader had proposed nothing.
+- **Cause.** An invalid proposal was blamed on the present leader if its view had the present number. But each epoch numbers its own views, and an epoch can end while a worker executes the block.
+- **Fix.** The epoch must match too.
+- **Test.** `an_invalid_block_of_an_epoch_that_has_ended_is_not_blamed_on_the_next_epochs_leader` in `crates/ring/tests/member/offload.rs`.
