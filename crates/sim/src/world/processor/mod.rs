@@ -1,8 +1,8 @@
 //! Processors that take time. A server's work waits for the thread that does it, in the order of the real server.
 //!
-//! The network's threads read for each other server in turn, with one turn for all clients, and check users' signatures ahead. Each part's thread takes
-//! a run of inputs from its mailbox, and is then polled. A job takes a worker. Every thread has a core to itself. A mailbox has no bound,
-//! so a backlog stands here that would really stand in the sender's outbox.
+//! The network's threads read for the other servers and for the clients by turns, and check users' signatures ahead. Each
+//! part's thread takes a run of inputs from its mailbox, and is then polled. A job takes a worker. Every thread has a core
+//! to itself. A mailbox has no bound, so a backlog stands here that would really stand in the sender's outbox.
 
 mod costs;
 mod mailbox;
@@ -10,7 +10,7 @@ mod mailbox;
 use std::time::Duration;
 
 use keel_machine::admission::{Account, Admission};
-use keel_machine::{Action, GroupTurns, Input, Instant, Machine, Now, Part, Peer};
+use keel_machine::{Action, Input, Instant, Machine, Now, Part, Peer, Turns};
 use keel_proof::{Verifier, Work};
 use keel_wire::Message;
 
@@ -18,6 +18,11 @@ pub use costs::Processors;
 
 use super::traffic::size_of;
 use mailbox::{Line, Mailbox};
+
+/// On a real server all clients together have eight turns of 0.5 ms, on two threads, before a server is read again.
+const CLIENTS_TURN: Duration = Duration::from_millis(2);
+/// About as many messages as a real connection delivers before the runtime makes it give way.
+const MESSAGES_IN_A_SERVERS_TURN: usize = 32;
 
 /// A message that was admitted.
 pub struct Letter {
@@ -29,8 +34,11 @@ pub struct Letter {
 /// The threads of the network, taken together.
 #[derive(Default)]
 pub struct NetworkThreads {
-    /// Each connection of a server is a group. All clients are one more.
-    unread: GroupTurns<Option<Line>, Line, (Part, Letter)>,
+    from_servers: Turns<Line, (Part, Letter)>,
+    from_clients: Turns<Line, (Part, Letter)>,
+    /// How many messages are left of the servers' turn. The clients' turn follows it.
+    servers_turn: usize,
+    clients_turn_ends: Instant,
     reading: Option<(Part, Letter)>,
     free_at: Instant,
 }
@@ -49,8 +57,9 @@ impl NetworkThreads {
     /// Returns whether they were idle, and must be given their next step.
     pub fn receive(&mut self, part: Part, letter: Letter) -> bool {
         let line = (letter.account, letter.message.lane());
-        let group = matches!(letter.account, Account::Server(_)).then_some(line);
-        self.unread.push_costing(group, line, (part, letter), 1);
+        let is_server = matches!(letter.account, Account::Server(_));
+        let unread = if is_server { &mut self.from_servers } else { &mut self.from_clients };
+        unread.push(line, (part, letter));
         self.reading.is_none()
     }
 
@@ -66,12 +75,26 @@ impl NetworkThreads {
         verifier: &Verifier,
         admission: &mut Admission,
     ) -> Option<Duration> {
-        let (_, Letter { from, account, message }) = self.reading.insert(self.unread.pop()?.1);
+        let next = self.next_to_read(now.instant)?;
+        let (_, Letter { from, account, message }) = self.reading.insert(next);
         let work = Work::of(|| _ = verifier.foresee(message.users_entries()));
         admission.charge(now.instant, (*from, *account), processors.time_for(work));
         let time = processors.on_the_network(work, 1, size_of(message));
         self.occupy(now, time);
         Some(self.free_at.since(now.instant))
+    }
+
+    fn next_to_read(&mut self, now: Instant) -> Option<(Part, Letter)> {
+        if self.servers_turn == 0 {
+            if now < self.clients_turn_ends && !self.from_clients.is_empty() {
+                return Some(self.from_clients.pop()?.1);
+            }
+            let most = MESSAGES_IN_A_SERVERS_TURN * self.from_servers.senders();
+            self.servers_turn = self.from_servers.len().min(most);
+        }
+        self.servers_turn = self.servers_turn.saturating_sub(1);
+        self.clients_turn_ends = now + CLIENTS_TURN;
+        Some(self.from_servers.pop().or_else(|| self.from_clients.pop())?.1)
     }
 
     /// Sending delays what is read next, and not the message that is sent.
@@ -118,5 +141,29 @@ impl PartThread {
         }
         self.time_spent += time;
         Some(time)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use keel_proof::{Hash, RingId, ServerId};
+    use keel_wire::ring::ToRing;
+
+    use super::*;
+
+    #[test]
+    fn a_vote_waits_for_a_whole_turn_of_a_crowd_of_clients_and_no_longer() {
+        let letter = |account| Letter {
+            from: Peer::Server(ServerId(0)),
+            account,
+            message: Message::Ring(ToRing::Attest { ring: RingId(0), nonce: Hash::default() }),
+        };
+        let (mut threads, server) = (NetworkThreads::default(), Account::Server(ServerId(0)));
+        (0..1000).for_each(|_| _ = threads.receive(Part::Ring, letter(Account::Strangers)));
+        threads.next_to_read(Instant::default());
+        threads.receive(Part::Ring, letter(server));
+        let mut times = (1..).map(|read| read * Duration::from_micros(100));
+        let waited = times.find(|time| threads.next_to_read(Instant(*time)).unwrap().1.account == server);
+        assert_eq!(waited, Some(CLIENTS_TURN));
     }
 }
