@@ -59,7 +59,7 @@ pub enum RareEvent {
     FoundStateDamaged,
     /// Caught up by copying the ring's state.
     CaughtUpByCopy,
-    /// Finished copying a ring's state.
+    /// Began to copy a ring's state.
     CopiedState,
     /// Gave up on the server that a state was being copied from.
     DroppedCopySource,
