@@ -80,3 +80,14 @@ The killed primary voted 2.9 and 2.2 s after its restart. Before the kill, reads
 - A member that copies a state looks for its chunks, and for some of its nodes, on the thread that serves reads.
 - Operations other than those on files and rights, such as a split, are not prefetched.
 - Lookups run in the order of their arrival, and not by account. A flood of cold reads delays others' cold reads by up to 4,096 lookups.
+
+## A second reading
+
+Someone else then read the change for loss of data: the collector's thread, the index's buffered batches, the log's padding, and reads that refuse to wait. None of those was found to lose any.
+
+- **An older fault.** The collector evicted dead nodes when a round began. A reader of an old state could cache them again, and they then outlived their segment. A copy takes any node that it
+  can read for stored, so after a recovery that went back it could have checkpointed a state with holes. Deleting a segment now evicts its nodes
+  (`a_node_that_was_read_in_its_grace_leaves_the_cache_with_its_segment`).
+- **Two tests had become races.** They checked what the collector spares without waiting for its thread. They now wait.
+- **Not mended.** The collector may be eight checkpoints behind, and is called off only when the first state after such a recovery is checkpointed. Until then it may delete a node that the copy
+  has just found on disk. The member would then find its state damaged, and copy it again. This is by reading, and was not reproduced.

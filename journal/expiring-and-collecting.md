@@ -137,7 +137,8 @@ took 38 minutes, at 3,950 a second. None failed, and every file was read back.
 
 **A member that cannot catch up never collects.** Boston fell behind several times, and for the last 15 minutes did not come back. A copy pins all of a ring's chunks, so its
 disk grew by up to 3.7 GB a minute. Its log from an earlier spell shows one copy after another. By reading the code: its peers keep about 2 s of blocks at this rate, a fetch brings 2 MiB
-in a round trip, which is 22 MB/s from Europe, and the ring wrote 24 to 30 MB/s. So neither a copy nor the fetches after it get near enough. This is not mended.
+in a round trip, which is 22 MB/s from Europe, and the ring wrote 24 to 30 MB/s. So neither a copy nor the fetches after it get near enough. [The fetches have since been mended](catching-up-with-a-busy-ring.md), and
+the figure of 2 s was wrong.
 
 ## What it does not do
 
