@@ -32,7 +32,6 @@ mod pbft;
 mod pool;
 mod primary;
 mod pulse;
-mod rate;
 mod record;
 mod sealer;
 mod seat;
