@@ -620,3 +620,11 @@ unlocks before it closes. The test is unchanged.
 - **Cause.** An invalid proposal was blamed on the present leader if its view had the present number. But each epoch numbers its own views, and an epoch can end while a worker executes the block.
 - **Fix.** The epoch must match too.
 - **Test.** `an_invalid_block_of_an_epoch_that_has_ended_is_not_blamed_on_the_next_epochs_leader` in `crates/ring/tests/member/offload.rs`.
+
+## A recovery waited for members that balancing had replaced
+
+- **Symptom.** In a storm with a policy for balancing, `keel admin recover` had not ended 75 s after it had recovered every ring, and was interrupted.
+- **Cause.** The command waits until each ring has the very members that it chose. Within 25 s of the recovery, the catalog had moved seats of three of those rings.
+  The command would have waited for five minutes, and then reported a failure.
+- **Fix.** Once a recovered ring is in a later epoch, the command waits only for that epoch's certificate, and for the joiners that are still members.
+- **Test.** `a_recovery_ends_though_a_joiners_seat_moves_on_before_the_operator_has_seen_it_vote`.

@@ -8,7 +8,7 @@ use std::mem::{Discriminant, discriminant};
 use std::time::Duration;
 
 use futures_util::future::join;
-use keel_proof::{Command, Mandate, RingId, ServerId, Time};
+use keel_proof::{Command, Epoch, Mandate, RingId, ServerId, Time};
 use keel_wire::admin::{Activity, Copying, Holdings, Instruction};
 
 use crate::{Authority, Error, Line, Move, Operator, RingSurvey, Survey};
@@ -56,8 +56,21 @@ pub(crate) struct Goal {
     pub members: Vec<ServerId>,
     pub joiners: Vec<ServerId>,
     pub bytes: u64,
-    /// `None` after a recovery, whose joiners are members already.
-    pub mandate: Option<Mandate>,
+    pub means: Means,
+}
+
+/// How the joiners get their seats.
+pub(crate) enum Means {
+    Handover(Box<Mandate>),
+    /// The joiners are members already, from this epoch on.
+    Recovery(Epoch),
+}
+
+impl Goal {
+    /// Whether a recovered ring has entered a later epoch, whose members the catalog's balancing may have changed.
+    fn is_superseded(&self, ring: &RingSurvey) -> bool {
+        matches!(self.means, Means::Recovery(epoch) if ring.committee().epoch > epoch)
+    }
 }
 
 impl Progress {
@@ -111,7 +124,7 @@ impl<L: Line> Operator<L> {
             members: seating.to.iter().map(|sitter| sitter.server).collect(),
             joiners: seating.joiners().map(|sitter| sitter.server).collect(),
             bytes: *bytes,
-            mandate: Some(mandate.clone()),
+            means: Means::Handover(Box::new(mandate.clone())),
         };
         for step in 0..=moves.iter().map(|planned| planned.step).max().unwrap_or(0) {
             let due = moves.iter().zip(&mandates).filter(|(planned, _)| planned.step == step);
@@ -137,7 +150,9 @@ impl<L: Line> Operator<L> {
                     unreached = Some(ring);
                     continue;
                 };
-                let progress = goal.joiners.iter().map(|&server| {
+                let has_left =
+                    |server| goal.is_superseded(surveyed) && surveyed.committee().member(server).is_err();
+                let progress = goal.joiners.iter().filter(|server| !has_left(**server)).map(|&server| {
                     let stage = survey.stage(ring, server, holdings.get(&server).map(|(held, _)| held));
                     Progress { ring, server, stage, bytes }
                 });
@@ -187,11 +202,11 @@ impl<L: Line> Operator<L> {
 
     /// Hands the mandate to the joiners. Returns whether the ring saves with its new members.
     async fn urge(&self, goal: &Goal, ring: &RingSurvey, progress: &[Progress]) -> Result<bool, Error> {
-        if ring.committee().servers().eq(goal.members.iter().copied()) {
+        if goal.is_superseded(ring) || ring.committee().servers().eq(goal.members.iter().copied()) {
             return Ok(ring.has_certified());
         }
         // We may only have heard from servers that are behind.
-        let Some(mandate) = &goal.mandate else { return Ok(false) };
+        let Means::Handover(mandate) = &goal.means else { return Ok(false) };
         let applies = mandate.seating().is_some_and(|it| it.applies_to(ring.committee(), self.line.now()));
         if !applies && ring.has_quorum() {
             return Err(Error::Overtaken(goal.ring));
@@ -199,7 +214,7 @@ impl<L: Line> Operator<L> {
         // A former member that missed its own removal does not look idle, and needs the successions as well.
         let awake = progress.iter().filter(|it| it.stage != Stage::Silent);
         let joiners = Vec::from_iter(awake.map(|it| it.server));
-        let (mandate, successions) = (mandate.clone(), ring.successions());
+        let (mandate, successions) = (Mandate::clone(mandate), ring.successions());
         self.instruct(&joiners, &Instruction { ring: goal.ring, mandate, successions, prepared: None })
             .await?;
         Ok(false)

@@ -25,7 +25,7 @@ use keel_proof::{Succession, Verified, View};
 use keel_rules::Rules;
 use keel_wire::admin::{Activity, Instruction};
 
-use crate::moves::Goal;
+use crate::moves::{Goal, Means};
 use crate::plan::Planner;
 use crate::{Authority, Error, Line, Operator, Progress, RingSurvey, Survey, Watched};
 
@@ -223,7 +223,8 @@ impl<L: Line> Operator<L> {
         let suffice = |entered: &[ServerId]| entered.len() >= next.quorum();
         self.insist(found, &told, &instruction, "to enter the new epoch", follows, suffice).await?;
         let joiners = next.servers().filter(|server| !survivors.contains(server)).collect();
-        Ok((*last, Goal { ring: next.ring, members, joiners, bytes: found.bytes(), mandate: None }))
+        let means = Means::Recovery(next.epoch);
+        Ok((*last, Goal { ring: next.ring, members, joiners, bytes: found.bytes(), means }))
     }
 
     /// Repeats an instruction until enough of the servers report what `wanted` looks for.

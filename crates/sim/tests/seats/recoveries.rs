@@ -1,8 +1,11 @@
 //! Recovering a ring that has lost its quorum, and what its users make of that.
 
 use std::cell::{Cell, RefCell};
+use std::future::poll_fn;
+use std::pin::pin;
 use std::rc::Rc;
 use std::sync::{Arc, Mutex};
+use std::task::Poll;
 use std::time::Duration;
 
 use keel_admin::{Authority, Error as JobError, Stoppage};
@@ -100,6 +103,34 @@ fn a_recovery_chooses_its_head_only_after_the_fence() {
     assert!(sim.finish(&job, JOB).expect("the job ends").unwrap().iter().all(Result::is_ok));
     assert_eq!(save(&mut sim, 0, 100), number.next());
     audit(&mut sim, number.next());
+}
+
+/// The catalog's balancing can make such a move within seconds of a recovery.
+#[test]
+fn a_recovery_ends_though_a_joiners_seat_moves_on_before_the_operator_has_seen_it_vote() {
+    let mut sim = cluster(1, [1, 2, 2]);
+    keep_saving(&mut sim, &[100, LARGE], |sim| sim.now() > secs(20));
+    let lost = servers([1, 2]);
+    lost.iter().for_each(|server| sim.kill(*server));
+    let job = sim.operate(async move |operator| {
+        let (keys, is_watching) = (vec![key("administrator", 0)], Cell::new(false));
+        let plans = operator.plan_recovery(&operator.survey().await, &lost).await;
+        let plans: Vec<_> = plans.into_values().collect::<Result<_, _>>()?;
+        let mut recovery = pin!(operator.recover(&keys, &plans, |_| is_watching.set(true)));
+        // The recovery is left unpolled from its first look at the joiners until the move is done.
+        poll_fn(|context| {
+            assert!(recovery.as_mut().poll(context).is_pending());
+            if is_watching.get() { Poll::Ready(()) } else { Poll::Pending }
+        })
+        .await;
+        let joiner = plans[1].next.members.iter().find(|member| member.site.0 == 2).unwrap().server;
+        let moves = operator.plan_replacement(&operator.survey().await, &[joiner])?;
+        operator.carry_out(&keys, &moves, |_| {}).await?;
+        recovery.await?.into_iter().collect::<Result<Vec<_>, _>>()
+    });
+    sim.finish(&job, JOB).expect("the job ends").unwrap();
+    let latest = save(&mut sim, 0, 100);
+    audit(&mut sim, latest);
 }
 
 /// The liar answers the operator as an honest member would, and sends the other members nothing.
