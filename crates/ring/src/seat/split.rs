@@ -8,6 +8,8 @@
 //! - S4. ⚠ The halves of a project share its chunks. So a seat pins all of its own from when it is opened until
 //!   the depot knows its versions.
 
+use std::collections::BTreeSet;
+
 use keel_machine::{Action, Pinned, RareEvent, Snapshot, Write};
 use keel_proof::{Epoch, Lineage, RingId, Succession, Time};
 use keel_wire::reply::{Declined, Reply};
@@ -86,11 +88,24 @@ impl Seat {
 
     /// Shows the way to those who wait for keys that are no longer ours.
     pub(super) fn send_on_the_disowned(&mut self, step: &mut Step) {
-        for request in self.pool.keys() {
+        // An overloaded ring has thousands of waiters, and a proof of the split for each would fill every member's link.
+        // So each connection gets one, with its newest request, which the client is the least likely to have given up.
+        let mut shown = BTreeSet::new();
+        for request in self.pool.keys().into_iter().rev() {
             let key = self.pool.get(&request).map(|pending| &pending.update.entry.signed.request.key);
             if key.is_some_and(|key| !self.pbft.committee().range.contains(key)) {
                 self.pool.remove(&request);
-                self.waiters.take(&request).iter().for_each(|waiter| self.send_on(step, waiter));
+                for waiter in self.waiters.take(&request) {
+                    if shown.insert((waiter.link, waiter.asker.epoch)) {
+                        self.send_on(step, &waiter);
+                    } else {
+                        step.reply(
+                            waiter.link,
+                            waiter.asker.tag,
+                            Reply::Declined(Declined::NotHere(Vec::new())),
+                        );
+                    }
+                }
             }
         }
     }
