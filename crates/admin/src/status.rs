@@ -118,6 +118,13 @@ impl Status {
         for text in mixed_versions(&servers) {
             judge.find(Severity::Fine, false, None, text);
         }
+        let long = Vec::from_iter(survey.long_histories());
+        if !long.is_empty() {
+            let names = directory.server_names(long);
+            let text =
+                format!("the rings of {names} have had so many epochs that balancing only repairs them");
+            judge.find(Severity::Degraded, true, None, text);
+        }
         let rings = survey
             .rings
             .values()

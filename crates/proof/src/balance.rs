@@ -60,6 +60,8 @@ pub struct Observation {
     pub free_bytes: BTreeMap<ServerId, u64>,
     /// The primaries that did not answer, and that their fellow members do not hear either.
     pub silent: BTreeSet<ServerId>,
+    /// The primaries whose rings have had so many epochs that more could make them too large to survey.
+    pub long_histories: BTreeSet<ServerId>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

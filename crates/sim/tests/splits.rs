@@ -1,5 +1,8 @@
 //! Splitting a ring in the middle of a project, and what clients, secondaries and operators make of it.
 
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
+use std::rc::Rc;
 use std::time::Duration;
 
 use keel_admin::{Error as JobError, Halves, Limits};
@@ -7,9 +10,10 @@ use keel_adversary::Attack;
 use keel_client::core::Recency;
 use keel_machine::RareEvent;
 use keel_proof::{Condition, Found, Key, Listed, Outcome, RingId, ServerId, SiteId, VersionNumber};
-use keel_proof::{Hash, Op, Setting};
+use keel_proof::{Hash, Op, Setting, encode};
 use keel_sim::{Ask, CallId, Detail, Job, Node, Shape, Sim, Told, key};
 use keel_wire::Message;
+use keel_wire::reply::{Declined, Reply};
 use keel_wire::ring::{ToMember, ToRing};
 
 const RING: RingId = RingId(1);
@@ -143,6 +147,36 @@ fn a_ring_splits_under_load_and_no_save_fails_or_waits_long() {
 }
 
 #[test]
+fn the_saves_that_wait_at_a_split_share_a_proof_of_it() {
+    let (mut sim, proofs, is_proposed) = (cluster(1, []), Rc::new(Cell::new(0)), Rc::new(Cell::new(false)));
+    let (counted, seen) = (Rc::clone(&proofs), Rc::clone(&is_proposed));
+    sim.lose(move |_, _, message| {
+        match message {
+            Message::Reply(_, Reply::Declined(Declined::NotHere(successions))) => {
+                counted.set(counted.get() + successions.len())
+            }
+            Message::Ring(ToRing::Member { message: ToMember::Propose { parcel, .. }, .. }) => {
+                seen.set(seen.get() || parcel.block.head.handover.is_some())
+            }
+            _ => {}
+        }
+        false
+    });
+    let job = begin_split(&mut sim, RING, Some("m"));
+    while !is_proposed.get() {
+        sim.run_for(Duration::from_millis(1));
+    }
+    let calls = [(); 50].map(|()| begin_save(&mut sim, 0, "t", 100));
+    sim.finish(&job, JOB).unwrap().unwrap();
+    for call in calls {
+        saved(&mut sim, call);
+        let call = sim.history.call(call);
+        assert!(call.ended.as_ref().unwrap().0.at - call.began.at < secs(1));
+    }
+    assert!((1..=4).contains(&proofs.get()), "at most one from each member: {proofs:?}");
+}
+
+#[test]
 fn a_retry_across_a_split_gets_its_first_outcome() {
     let mut sim = cluster(1, []);
     let calls = [100, 200_000].map(|size| begin_save(&mut sim, 2, "t", size));
@@ -247,6 +281,23 @@ fn a_half_moves_to_other_servers_and_splits_again_there() {
     sim.confirm_epochs(1);
     audit(&mut sim, 1);
     audit(&mut sim, 3);
+}
+
+#[test]
+fn a_survey_knows_how_much_history_each_primary_reports() {
+    let (mut sim, reported) = (cluster(1, [1]), Rc::new(RefCell::new(BTreeMap::new())));
+    let upper = split(&mut sim, RING, "m");
+    move_away(&mut sim, upper);
+    let seen = Rc::clone(&reported);
+    sim.lose(move |from, _, message| {
+        if let (Node::Server(server), Message::Reply(_, Reply::Report(report))) = (from, message) {
+            let successions = report.seats.iter().flat_map(|seat| &seat.successions);
+            seen.borrow_mut().insert(server, successions.map(|it| encode(it).len()).sum::<usize>());
+        }
+        false
+    });
+    let job = sim.operate(async |operator| operator.survey().await.histories());
+    assert_eq!(sim.finish(&job, JOB).unwrap(), *reported.borrow());
 }
 
 #[test]

@@ -1,11 +1,12 @@
 //! From surveys to the observation that a member of the catalog reports. No f members of a ring can sway it.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use keel_proof::balance::{Load, Measurement, OBSERVED_RINGS, Observation};
-use keel_proof::{Directory, Epoch, KeyRange, RingId, ServerId, Time};
+use keel_proof::{Directory, Epoch, KeyRange, RingId, ServerId, Time, encode};
+use keel_wire::FRAME_BYTES;
 use keel_wire::admin::{Activity, Holdings};
 
 use crate::{RingSurvey, Survey};
@@ -45,6 +46,7 @@ impl Observer {
             rings: rings.into_iter().take(OBSERVED_RINGS).collect(),
             free_bytes: survey.voting.keys().filter_map(free).collect(),
             silent: directory.primaries().map(|it| it.id).filter(|it| survey.is_silent(*it)).collect(),
+            long_histories: survey.long_histories(),
         }
     }
 
@@ -59,6 +61,30 @@ impl Observer {
 }
 
 impl Survey {
+    /// The primaries whose answer to a survey is half filled by their rings' past epochs. The rest is left for
+    /// repairs and for the administrators, since a server whose answer fits in no frame cannot be surveyed.
+    pub fn long_histories(&self) -> BTreeSet<ServerId> {
+        self.histories().into_iter().filter(|(_, bytes)| *bytes > FRAME_BYTES / 2).map(|(id, _)| id).collect()
+    }
+
+    /// For each primary, the bytes of the successions that it reports: those of every ring that it has sat in, up to
+    /// the one that ended its last epoch there.
+    pub fn histories(&self) -> BTreeMap<ServerId, usize> {
+        let mut all = BTreeMap::new();
+        for RingSurvey { lineage, .. } in self.rings.values() {
+            let (mut bytes, mut reported) = (0, BTreeMap::new());
+            for committee in (0..).map(Epoch).map_while(|epoch| lineage.committee_at(epoch)) {
+                bytes += lineage.since(committee.epoch).first().map_or(0, |it| encode(it).len());
+                // An offshoot's lineage begins with epochs of its parent.
+                if committee.ring == lineage.ring() {
+                    reported.extend(committee.servers().map(|server| (server, bytes)));
+                }
+            }
+            reported.into_iter().for_each(|(server, bytes)| *all.entry(server).or_default() += bytes);
+        }
+        all
+    }
+
     /// Strangers share one budget at a server, so a flood could keep a live server from answering a survey. The pulses
     /// between members go ahead of all clients, so the other members of some ring must have missed those too.
     fn is_silent(&self, server: ServerId) -> bool {

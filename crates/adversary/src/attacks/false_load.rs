@@ -52,6 +52,7 @@ fn report_to_catalog(scene: &mut Scene) -> Option<()> {
         rings: epochs.map(|(ring, epoch)| (ring, Measurement { epoch, load })).collect(),
         free_bytes: primaries().filter(|it| scene.colludes(*it)).map(|it| (it, u64::MAX)).collect(),
         silent: primaries().filter(|it| !scene.colludes(*it)).collect(),
+        long_histories: Default::default(),
     };
     let request = Request {
         cluster: directory.cluster,

@@ -34,6 +34,11 @@ impl<'a> Agreed<'a> {
         self.reports.iter().filter(|report| report.silent.contains(&server)).count() > 2 * self.faults
     }
 
+    /// Whether f+1 members, and so an honest member, say so.
+    pub fn has_long_history(&self, server: ServerId) -> bool {
+        self.reports.iter().filter(|report| report.long_histories.contains(&server)).count() > self.faults
+    }
+
     /// Whether f+1 members, and so an honest member, say that the server is not silent.
     pub fn is_heard(&self, server: ServerId) -> bool {
         self.reports.iter().filter(|report| !report.silent.contains(&server)).count() > self.faults

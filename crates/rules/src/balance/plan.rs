@@ -5,6 +5,7 @@
 //! - B3. At most f seats of a ring move at once, and only while 2f+1 members have all its content.
 //! - B4. A seat goes only to a primary that answers, has room, and is neither excepted by the policy nor backing off.
 //! - B5. A move for load narrows a wide gap between two servers. So with a steady load, moves end.
+//! - B6. No split or move for load adds an epoch to a server whose history is long, since it must stay fit to survey.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -135,6 +136,7 @@ impl<'a> Plan<'a> {
                 let helpful = movable.iter().filter(|(ring, weight)| {
                     (least..=gap / 4 * 3).contains(weight)
                         && self.is_free_to_copy(joiner.id)
+                        && !self.agreed.has_long_history(joiner.id)
                         && self.may_join(joiner.id, *ring)
                 });
                 let (ring, _) = helpful.min_by_key(|(_, weight)| weight.abs_diff(gap / 2))?;
@@ -191,6 +193,7 @@ impl<'a> Plan<'a> {
         ring != RingId::CATALOG
             && self.reason_of(ring).is_none()
             && self.agreed.load(self.committees[&ring]).is_some()
+            && !self.committees[&ring].servers().any(|server| self.agreed.has_long_history(server))
     }
 
     /// Rule B4.

@@ -38,6 +38,7 @@ struct Model {
     /// These members of the catalog are alive, but their reports do not arrive.
     censored: BTreeSet<ServerId>,
     full: BTreeSet<ServerId>,
+    long_histories: BTreeSet<ServerId>,
     /// These never take a seat that they are given.
     unwilling: BTreeSet<ServerId>,
     /// Whether all of a ring's updates go to one file, so that a split shares out none.
@@ -89,6 +90,7 @@ impl Model {
             cut_off_from_one: BTreeSet::new(),
             censored: BTreeSet::new(),
             full: BTreeSet::new(),
+            long_histories: BTreeSet::new(),
             unwilling: BTreeSet::new(),
             has_hot_file: false,
             jitter_percent: 0,
@@ -161,7 +163,9 @@ impl Model {
         let (silent, heard): (BTreeSet<_>, _) = self.directory.servers.keys().copied().partition(is_silent);
         let free = |server| (server, if self.full.contains(&server) && !is_liar { 0 } else { 1 << 50 });
         let rings = self.committees.iter().map(measure).collect();
-        Observation { rings, free_bytes: heard.into_iter().map(free).collect(), silent }
+        let is_long = |server: &ServerId| self.long_histories.contains(server) != is_liar;
+        let long_histories = self.directory.servers.keys().copied().filter(is_long).collect();
+        Observation { rings, free_bytes: heard.into_iter().map(free).collect(), silent, long_histories }
     }
 
     fn rate_now(&self, ring: RingId) -> u32 {
@@ -471,6 +475,22 @@ fn no_ring_splits_beyond_the_most_that_the_policy_allows() {
     model.rates = (0..8).map(|home| (model.ring_at(home), 100_000)).collect();
     model.run(20);
     assert_eq!(model.committees.len() as u32, model.policy.limits.most_rings);
+}
+
+#[test]
+fn only_repairs_add_epochs_to_a_server_whose_history_is_long() {
+    let mut model = Model::new(2, 0);
+    model.rates.insert(model.ring_at(3), 14_000);
+    model.long_histories.insert(ServerId(3));
+    model.run(10);
+    assert_eq!(model.decided, []);
+    model.long_histories = (SITES..2 * SITES).map(ServerId).collect();
+    model.run(10);
+    assert!(!model.decided.is_empty() && model.decided.iter().all(|it| it.reason == Reason::TooBusy));
+    model.long_histories = model.directory.servers.keys().copied().collect();
+    model.dead.insert(ServerId(11));
+    model.run(20);
+    assert_eq!(model.seats_of(ServerId(11)), 0);
 }
 
 #[test]

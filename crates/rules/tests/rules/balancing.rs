@@ -47,6 +47,7 @@ fn observation(ring: &Ring, updates_per_s: u32, silent: Option<u32>) -> Op {
         rings: [(RING, measurement)].into(),
         free_bytes: heard.map(|it| (ServerId(it), 1 << 40)).collect(),
         silent: silent.map(ServerId).into_iter().collect(),
+        long_histories: Default::default(),
     }))
 }
 

@@ -247,7 +247,12 @@ fn policy() -> Policy {
 
 fn observation() -> Observation {
     let rings = [(RING, Measurement { epoch: EPOCH, load: LOAD })].into();
-    Observation { rings, free_bytes: [(SERVER, 3)].into(), silent: [SERVER].into() }
+    Observation {
+        rings,
+        free_bytes: [(SERVER, 3)].into(),
+        silent: [SERVER].into(),
+        long_histories: [SERVER].into(),
+    }
 }
 
 fn decision() -> Decision {
