@@ -292,7 +292,10 @@ def check_mandate(present, mandate):
         check_order(administrators, rotation)
     check_order(administrators, mandate.order)
     if mandate.decision:
-        return check_decision(first_published(mandate.order, "Policy").record, mandate.decision)
+        policy = first_published(mandate.order, "Policy").record
+        require(policy.catalog.appointment == [None, *map(digest, mandate.rotations)][-1], "the policy has lapsed")
+        require(len(mandate.raw) <= 49152, "a mandate with a decision is too large")
+        return check_decision(policy, mandate.decision)
     return mandate.order.command
 
 
@@ -310,6 +313,7 @@ def check_decision(policy, decision):
     require(not any(nested), "the catalog's own epochs rest on a split or a decision")
     catalog = check_answer(policy.catalog, successions, decision.certificate)
     require(catalog.epoch == decision.certificate.head.epoch, "a decision is from a past epoch of the catalog")
+    require(catalog.epoch == policy.catalog.epoch + len(successions), "a decision holds epochs that it does not need")
     branch, founded = divmod(decision.command.split.ring, 2**32)
     path = f"balance/decisions/{founded}" + (f"-{branch:08x}" if branch else "")
     record = record_in(look_up(decision, 0, path.encode()))
