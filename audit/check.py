@@ -2,6 +2,7 @@
 """Judges a history against Keel's promises. Each rule yields a reason and a line for every breach."""
 
 import argparse
+import gc
 import json
 import sys
 from collections import Counter, defaultdict
@@ -368,6 +369,7 @@ def main():
     parser.add_argument("--clock-slack-ms", type=float, default=0)
     parser.add_argument("--answers", nargs="*", metavar="SITE", help="demand an answer to every update, but these sites'")
     args = parser.parse_args()
+    gc.disable()  # Nothing here is garbage, and looking for some takes much of the time.
     lines = load(args.folders)
     if not any(map(is_saved, lines)):
         sys.exit("nothing was saved, so there is nothing to judge")
