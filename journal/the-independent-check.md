@@ -307,3 +307,54 @@ partitions and a power cut.
 Not checked, beyond the list at the top: removing a project that has split, a move during a split or against a save, and the rules of
 [leaders.md](../docs/leaders.md) themselves. Witnesses, retries by id and voting keys are judged only by their effect: updates are answered,
 apply once and do not fork under censors and old or empty disks. The disks were in memory, so a sync cost almost no time.
+
+## 1 January 2027: private projects, groups, balancing and cold disks
+
+Another person who wrote none of Keel added `audit/machines.py full-storm`. It has the storm's faults, liars and users, and also three pauses, two kills,
+a page cache that is dropped every second, and a brisk policy for balancing. There `audit-moves` has a quiet ring of its own, since `mv` is atomic only within a ring.
+**No run lost, forked, forged or leaked anything, or read backward.** Two bugs were found, and a starved machine left updates unanswered.
+
+| promise | made in | judged by |
+|---|---|---|
+| No server's disk or log holds a private project's content or ETags (P1, P3). The disks' images are searched, and must show a public project's. | private-projects | `private_text_stays_private` |
+| A save that begins after `unshare` has returned is under a newer key, as its exported certificate shows, and the former member cannot read it (P4, P6). | private-projects | `former_members_read_nothing_new` |
+| Private files keep all the earlier promises, through commands and S3, across a split and changes of key (P5). | private-projects | the earlier rules |
+| Once `group add` or `group remove` has succeeded, it holds for updates in every ring. | runbook | `rights_hold` |
+| The administrators' quota holds across a split and racing saves. | runbook | `quotas_hold` |
+| `restore -r --at --delete` gives the folder of that moment. | cli | `folders_are_restored` |
+| Rings split and move by themselves, and keep 3f+1 members at as many sites. | balancing | `balancing_keeps_rings_whole` |
+| Abridged answers, shared replies, worker threads, prefetching, the index's late writes and the pacer change no answer. | the journal | only by their effect, under all rules |
+
+Not checked: P2, and all of P1 to P6 against more than f faulty members; recovery keys; a server's memory; reads by a former member of a group; a manager's limits;
+`false_load`; and the pacer on a full link, since these links are never full. The operator cannot read the lab's projects, and so cannot see where the policy has cut them.
+From the signing of the policy, their reads are therefore judged file by file. The plain storm still judges them ring by ring.
+
+All runs were on one machine that others were building on, in the dev profile, with the disks' images in memory.
+
+| run | code | load average | saved | unanswered updates | result |
+|---|---|---|---|---|---|
+| the storm, as it stood | 57ac279 | about 60 | 16,238 | 1 | **Failed,** through a flaw in the recorder. |
+| the full storm, with `rebalance` by hand too | 57ac279 | about 65 | 16,041 | 0 | Passed. |
+| the full storm | 9eb0862 | up to 205 | 13,796 | **111** | **Failed.** |
+| the full storm, with both fixes | 59531ff and the second fix | 45 to 80 | 17,281 | 0 | Passed. |
+| the storm | the same | 50, and 790 during the audit | 16,585 | 0 | Passed. |
+
+The full storm with both fixes saw 10 automatic splits, 59 moves for load and 24 for dead servers, 12 changes of key over 478 private versions, 12 removals from a group
+and 37 restored folders. It searched 14.6 GB.
+
+**The one unanswered update** was an S3 put, which was saved once. The storm had just killed its gateway, and boto3 gave up after five attempts in 1.4 s: the pinned
+version pauses for 0.75 s at most in all. The recorder now lets each retry wait up to 1 s for a gateway that it is restarting. The checker and the number of attempts are unchanged.
+
+**The 111** were traced in the logs, and not reproduced. All but a few began between 107 and 123 s. After the power cut at 108 s the primaries took up to 7 s to listen, and about 10 s to vote.
+At 120 s a site was lost and a liar fell silent, so every step in a ring of seven needed all five of its honest members, on a starved machine. One ring then took 20 s to get from view 31 to view 37,
+in which it finished a handover. Both rings that we traced began their new epoch under the leader that they had just deposed, and needed another 4 and 10 s to depose it again. That is still open.
+
+**In that run `recover` shrank 22 rings from f = 2 to f = 1,** although those that we read had five honest members. It had watched them while one of the five was paused, and two others were then killed.
+It said what it would do, and the storm's operator answers yes to everything. A person should not recover a ring "though 5 members say that they can vote" while servers are restarting.
+
+**The two bugs** are in [bugs-found.md](bugs-found.md): "A power cut kept a pack from being rewritten", which showed only as a warning in a log, and "A recovery waited for members that
+balancing had replaced". Also, `rebalance` failed four times running because the policy had moved a ring first. [balancing.md](../docs/balancing.md) now says to pause the policy.
+
+**Can the new rules fail?** The self-test has eleven more doctored histories. And one full storm ran on a build with four planted bugs: a writer's lease on the key of 30 s, a removal from a group
+that is ignored, a restore that deletes nothing, and a quota of twice the size. The first three were caught, each by its rule. The fourth was not, since that run was so starved that it saved only 675 kB of the 1 MB allowed.
+It also left 43 updates unanswered, which we did not trace.
