@@ -32,6 +32,7 @@ mod pbft;
 mod pool;
 mod primary;
 mod pulse;
+mod rate;
 mod record;
 mod sealer;
 mod seat;

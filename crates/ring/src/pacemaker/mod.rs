@@ -29,10 +29,10 @@ use self::deadline::Clocks;
 pub(crate) use self::deadline::Requests;
 pub(crate) use self::delay::MeasuredDelay;
 pub(crate) use self::peers::Peers;
-use self::throughput::Rate;
 pub(crate) use self::throughput::Throughput;
 use self::view_sync::ViewSync;
 use crate::pool::window::QUEUEING;
+use crate::rate::Rate;
 
 /// An idle ring certifies an empty head this often, so that readers can tell idle from stale.
 pub(crate) const HEARTBEAT: Duration = Duration::from_secs(1);

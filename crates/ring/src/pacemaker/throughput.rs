@@ -5,18 +5,15 @@
 //! blocks come to nine tenths of the [least rate](LEAST_RATE) of its pacer.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use keel_machine::Instant;
 use keel_proof::{Block, Entry, ServerId};
 
 use crate::pool::pacer::LEAST_RATE;
+use crate::rate::Rate;
 
 /// About 700 saves of 4 KiB, which any server's processors can do in a second.
 const AMPLE_WEIGHT: f64 = 8.0 * 1024.0 * 1024.0;
-
-/// A rate is an average over about this long.
-const RATE_MEMORY: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
 pub(crate) struct Throughput {
@@ -49,21 +46,4 @@ impl Throughput {
 fn bytes_sent(entry: &Entry) -> usize {
     let content = entry.signed.request.inline_content().map_or(0, |content| content.size as usize);
     content + borsh::object_length(entry).unwrap_or_default()
-}
-
-/// An exponentially weighted average of some amount a second.
-#[derive(Default)]
-pub(super) struct Rate {
-    value: f64,
-    as_of: Instant,
-}
-
-impl Rate {
-    pub fn add(&mut self, now: Instant, amount: usize) {
-        *self = Self { value: self.per_second(now) + amount as f64 / RATE_MEMORY.as_secs_f64(), as_of: now };
-    }
-
-    pub fn per_second(&self, now: Instant) -> f64 {
-        self.value * (-now.since(self.as_of).div_duration_f64(RATE_MEMORY)).exp()
-    }
 }

@@ -5,13 +5,15 @@
 //! finds the link's rate from [TCP's feedback](keel_machine::TcpFeedback): while a queue stands on the link, the rate
 //! at which bytes are delivered is all that the link has for proposals.
 //!
-//! The rate changes only while most of it is in use. It belongs to the server, so it outlasts views and idle spells.
+//! The rate changes only while it is in use. It belongs to the server, so it outlasts views and idle spells.
 
 use std::collections::VecDeque;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use keel_machine::Instant;
+
+use crate::rate::Rate;
 
 /// In bytes a second, to all members together: 100 Mbit/s and 20 Mbit/s.
 const FIRST_RATE: f64 = 12_500_000.0;
@@ -29,12 +31,15 @@ const SPAN: Duration = Duration::from_millis(150);
 /// The least and the most that the rate grows in a period. The most doubles the rate in 150 ms.
 const GROWTH: RangeInclusive<f64> = 0.003..=0.12;
 
+/// On a fast link that has never queued, the rate grows to this many times the steady load, so that bursts do not wait.
+const HEADROOM: f64 = 5.0;
+
+/// A link is fast once it has delivered 200 Mbit/s. On a fast link the rings' windows keep a sudden overload short,
+/// whatever the rate. On a narrow link a first window is over half a second of traffic.
+const FAST: f64 = 25_000_000.0;
+
 /// The most traffic that is sent at once, as a time at the present rate.
 const BURST: Duration = Duration::from_millis(20);
-
-/// The same until TCP has shown a queue. The rate is then only about twice the load, and not the link's, so a shorter
-/// burst would delay saves for nothing.
-const BURST_ON_A_FREE_LINK: Duration = Duration::from_millis(60);
 
 /// A link counts as the limit for this long after it was last found full.
 const LIMITING_FOR: Duration = Duration::from_secs(3);
@@ -44,6 +49,8 @@ pub(crate) struct Pacer {
     rate: f64,
     /// When all that has been proposed will have been sent, at this rate.
     free_at: Instant,
+    /// The bytes a second that are proposed, averaged over longer than [`SPAN`].
+    steady: Rate,
     current: Period,
     /// The periods before the current one, oldest first.
     recent: VecDeque<Period>,
@@ -87,6 +94,7 @@ impl Default for Pacer {
         Self {
             rate: FIRST_RATE,
             free_at: Instant::default(),
+            steady: Rate::default(),
             current: Period::default(),
             recent: VecDeque::new(),
             last_full: None,
@@ -108,13 +116,13 @@ impl Pacer {
         if now.since(self.current.began) >= PERIOD {
             self.end_period(now, feedback.delivered_bytes);
         }
+        self.steady.add(now, bytes);
         self.current.proposed_bytes += bytes as f64;
         // One large save makes a block that is longer than a burst. Such a block queues behind itself even on a free link.
         let time_to_send = Duration::from_secs_f64(bytes as f64 / self.rate);
         let queueing = feedback.queueing.saturating_sub(time_to_send.saturating_sub(BURST));
         self.current.weighted_queueing += bytes as f64 * queueing.as_secs_f64();
-        let burst = if self.last_queued.is_none() { BURST_ON_A_FREE_LINK } else { BURST };
-        let idle_since = self.free_at.max(Instant(now.0.saturating_sub(burst)));
+        let idle_since = self.free_at.max(Instant(now.0.saturating_sub(BURST)));
         self.free_at = idle_since + time_to_send;
         self.free_at
     }
@@ -147,6 +155,10 @@ impl Pacer {
             self.last_queued = Some(now);
         }
         if proposed < self.rate / 2.0 {
+            let is_fast_and_free = self.best >= FAST && self.last_queued.is_none();
+            if is_fast_and_free && self.rate < HEADROOM * self.steady.per_second(now) {
+                self.grow(now.since(ended.began));
+            }
             return;
         }
         self.best = self.best.max(delivered.min(proposed));
@@ -232,6 +244,16 @@ mod tests {
             }
         }
         assert!(pacer.rate < 10e6, "{}", pacer.rate);
+    }
+
+    #[test]
+    fn a_steady_load_on_a_fast_link_gets_room_for_its_bursts() {
+        let mut pacer = Pacer::default();
+        for block in 0..500 {
+            let feedback = Feedback { queueing: Duration::ZERO, delivered_bytes: block * 300_000 };
+            pacer.on_proposed(Instant(Duration::from_millis(block * 10)), 300_000, feedback);
+        }
+        assert!((135e6..195e6).contains(&pacer.rate), "{} for a load of 30 MB a second", pacer.rate);
     }
 
     #[test]
