@@ -336,16 +336,17 @@ All runs were on one machine that others were building on, in the dev profile, w
 | the storm, as it stood | 57ac279 | about 60 | 16,238 | 1 | **Failed,** through a flaw in the recorder. |
 | the full storm, with `rebalance` by hand too | 57ac279 | about 65 | 16,041 | 0 | Passed. |
 | the full storm | 9eb0862 | up to 205 | 13,796 | **111** | **Failed.** |
-| the full storm, with both fixes | 59531ff and the second fix | 45 to 80 | 17,281 | 0 | Passed. |
+| the full storm, with both fixes | b8ac442 or close to it | 45 to 80 | 17,281 | 0 | Passed. |
 | the storm | the same | 50, and 790 during the audit | 16,585 | 0 | Passed. |
+| the full storm | 03a382b | 790, falling to 45 | 16,640 | 2, in a ring of four that awaited its recovery | Passed, in 4 min 43 s. |
 
 The full storm with both fixes saw 10 automatic splits, 59 moves for load and 24 for dead servers, 12 changes of key over 478 private versions, 12 removals from a group
-and 37 restored folders. It searched 14.6 GB.
+and 37 restored folders. It searched 14.6 GB. In the last run, the primaries' worker and prefetching threads were seen to use processor time.
 
 **The one unanswered update** was an S3 put, which was saved once. The storm had just killed its gateway, and boto3 gave up after five attempts in 1.4 s: the pinned
 version pauses for 0.75 s at most in all. The recorder now lets each retry wait up to 1 s for a gateway that it is restarting. The checker and the number of attempts are unchanged.
 
-**The 111** were traced in the logs, and not reproduced. All but a few began between 107 and 123 s. After the power cut at 108 s the primaries took up to 7 s to listen, and about 10 s to vote.
+**The 111** were traced in the logs, and not reproduced. Nearly all began between 107 and 123 s. After the power cut at 108 s the primaries took up to 7 s to listen, and about 10 s to vote.
 At 120 s a site was lost and a liar fell silent, so every step in a ring of seven needed all five of its honest members, on a starved machine. One ring then took 20 s to get from view 31 to view 37,
 in which it finished a handover. Both rings that we traced began their new epoch under the leader that they had just deposed, and needed another 4 and 10 s to depose it again. That is still open.
 
