@@ -6,7 +6,7 @@
 //! nodes/   each ring's Merkle map      append-only; rewritten when mostly dead; copied from peers if damaged
 //! index/   chunks' places, leases, checkpoints; rebuilt from packs and peers if damaged
 //! cache/   evictable chunks            never synced, emptied at each start
-//! format-3 an empty file; its name says how the rest is laid out
+//! format-4 an empty file; its name says how the rest is laid out
 //! ```
 //!
 //! A write is made readable and queued on the caller's thread. The part's lane puts it on disk, and a

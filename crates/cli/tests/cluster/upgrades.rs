@@ -71,4 +71,9 @@ fn check(archive: &Path) {
     assert!(run("vera", "restore keel://reef/deleted").contains("as version 3"));
     assert_eq!(run("ada", "cat keel://reef/deleted"), "gone\n");
     run("vera", "cp keel://reef/notes keel://reef/z");
+
+    // A server takes what it cannot decode for damage, and its peers would hide the loss from the reads above.
+    for log in servers.each_ref().map(|(name, _)| log_of(*name)) {
+        assert!(!log.contains("without a vote log") && !log.contains("damaged"), "{log}");
+    }
 }
