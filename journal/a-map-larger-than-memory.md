@@ -29,8 +29,12 @@ part that has 4,096 lookups under way just does further work at once, as it did 
   and those then cross no thread.
 - **Pushes** keep their order, or a secondary would take the second for a gap.
 
-**Only while cold.** A second execution would tax every server whose map fits. So every read first asks the kernel not to wait, and a refusal makes the disk cold
-for 30 s. The price is that the first miss after a warm spell does stall its thread.
+**Only while cold.** A second execution would tax every server whose map fits. So every read first asks the kernel not to wait, and the waits
+that follow a refusal are added up. 40 ms of them in one second make the disk cold for 30 s. The price is that the first misses after a warm spell do stall their threads.
+
+At first a single miss made the disk cold. We had assumed that a map which fits in memory never misses, which held on one machine. The kernels of separate
+virtual machines evicted about 20 pages a second with memory to spare, so every primary prefetched all the time. At the peak the primaries then used 17.8 cores
+in place of about 14, and the worst p99 excess was 327 to 431 ms. `8fc9eae` changed the rule.
 
 **No pins.** We had planned to pin what was fetched, since a small cache had evicted it before its use in a trial. The cache gave new items 3% of its room.
 It now gives them a quarter, which is 48 MiB or some 30,000 nodes by default, and the page cache stands behind it. Work that waits longer than that lasts,

@@ -49,6 +49,40 @@ almost none during the overflow, since BBR had put everything into the link's bu
 **What the pacer costs.** A server that has never been loaded starts at 100 Mbit/s. In the simulator a step from idle to 2,000 saves a
 second has a p99 excess of 275 ms with the pacer, and 166 without. At a quarter of the peak, the median excess was 22 to 24 ms against 20.
 
+## Room for bursts
+
+At the whole peak the pacer cost more. Its rate settles at about twice the load, so a few large saves, or the backlog after a pause of
+a thread, wait for a link that has room. These are single runs on separate machines with unlimited links, where noise is large.
+
+| `peak.toml`, 10 s | excess: median, worst p99 (ms) |
+|---|---|
+| the pacer as it was | 50, 277; 35, 123 |
+| its first rate made 20 times as high, which all but switches it off | 38, 126; 31, 83 |
+
+We guessed that noise in the round trips was making the pacer cut its rate, and wrote a gentler cut. Then we logged it: no primary saw
+a queue of 15 ms at any time. So we dropped that change.
+
+| `peak.toml`, 30 s | excess | in the simulator |
+|---|---|---|
+| no pacer (02c861d) | 31, 71 | |
+| until a queue is seen, the rate grows to five times the load (83512e9) | 27, 80; 30, 83 | a ramp to four times what 100 Mbit/s holds replaced a leader |
+| until a queue is seen, a burst may be 70 ms long (c48cc25 has 60) | 35, 142 | no leader replaced |
+| **five times the load, once the link has delivered 200 Mbit/s** | 28, 86 | no leader replaced |
+
+We also tried, on the same machines, a first growth that doubles in 110 ms, for the step from idle. It overshot the tunnels' limit, and the
+p99 excess rose from 347 to 709 ms. Shorter spacing of syncs and longer rests of the threads gave nothing that we could tell from noise.
+
+## What still collapses
+
+- **A stampede on links of 1 Gbit/s.** With 12,000 separate clients at the peak, a pause of 2 s sends reads to the primaries. They then sent
+  781 MB/s, which is about all that their links carry, replaced 38 leaders, and never recovered. On unlimited links the same run recovered in 6.6 s.
+  Nothing paces a primary's answers to reads. The next thing to try is to decline reads while TCP shows a queue. That needs a figure
+  from the connections for votes, since a primary that leads nothing writes no proposals, and its figure would go stale.
+- **A long overload of a narrow link.** With packets of 60,000 bytes, 2.7 times what 100 Mbit/s holds replaced 14 leaders before it settled
+  at the link's rate. With a balancing policy and 40 Mbit/s, on a crowded machine, it did not settle. We suspect that a new leader asks
+  every member for every request that it holds, and so fills its own link inwards. We have not traced it.
+- **A leader that fills its own link** keeps its lighter rings for up to 9 s, and hands rings to its accomplice, since each ring has its own list of deposed leaders.
+
 ## The client's side
 
 | tried | what happened |
