@@ -45,31 +45,46 @@ enum Task {
 
 fn main() -> anyhow::Result<()> {
     match Task::parse() {
-        Task::Check => {
+        Task::Check => check(),
+        Task::S3 { arguments } => build_programs().and_then(|()| python::test("s3", &arguments)),
+        Task::Web { arguments } => {
             python::require_browser()?;
-            cargo("fmt --all --check", &[])?;
-            let model = std::thread::spawn(spec::check_model);
-            cargo("clippy --workspace --all-targets --locked -- -D warnings", &[])?;
-            cargo("test --workspace --locked --no-run", &[])?;
-            model.join().expect("running the model does not panic")?;
-            // Or the tests' servers would sync behind the gigabytes that the build has just written.
-            run(&mut Command::new("sync"))?;
-            cargo("test --workspace --locked --no-fail-fast", &[])?;
-            move_a_large_file()?;
-            python::test("s3", &[])?;
-            python::test("web", &[])
+            build_programs()?;
+            python::test("web", &arguments)
         }
-        Task::S3 { arguments } => python::test("s3", &arguments),
-        Task::Web { arguments } => python::require_browser().and_then(|()| python::test("web", &arguments)),
         Task::Dist => dist::make(),
         Task::Sim { arguments } => cargo("run --release --package keel-sim --", &arguments),
         Task::Mutants { names } => mutants::hunt(&names),
     }
 }
 
+fn check() -> anyhow::Result<()> {
+    python::require_browser()?;
+    cargo("fmt --all --check", &[])?;
+    let model = std::thread::spawn(spec::check_model);
+    cargo("clippy --workspace --all-targets --locked -- -D warnings", &[])?;
+    // This builds `keel` and `keel-lab` too. No later step may build them again, since tests are running them.
+    cargo("test --workspace --locked --no-run", &[])?;
+    model.join().expect("running the model does not panic")?;
+    // Or the tests' servers would sync behind the gigabytes that the build has just written.
+    run(&mut Command::new("sync"))?;
+
+    // The tests that drive the programs from outside mostly wait, so they run beside Cargo's.
+    let outside =
+        std::thread::spawn(|| [move_a_large_file(), python::test("s3", &[]), python::test("web", &[])]);
+    let tests = cargo("test --workspace --locked --no-fail-fast", &[]);
+    let results = outside.join().expect("running a command does not panic").into_iter().chain([tests]);
+    let failures = Vec::from_iter(results.filter_map(Result::err).map(|error| format!("{error:#}")));
+    ensure!(failures.is_empty(), "{}", failures.join("\n"));
+    Ok(())
+}
+
+fn build_programs() -> anyhow::Result<()> {
+    cargo("build --locked --package keel-cli --package keel-lab", &[])
+}
+
 /// It needs both programs, which no one package's tests can count on. It checks every byte, and no rate.
 fn move_a_large_file() -> anyhow::Result<()> {
-    cargo("build --locked --package keel-cli --package keel-lab", &[])?;
     let this = std::env::current_exe()?;
     let words = "large --topology lab/four-sites.toml --site hamburg --abroad boston --megabytes 20";
     let mut lab = Command::new(this.with_file_name("keel-lab"));

@@ -7,11 +7,10 @@ use std::{env, fs};
 
 use anyhow::{Context, Result, ensure};
 
-use crate::{cargo, root, run};
+use crate::{root, run};
 
-/// Runs pytest on the tests of this crate, with `keel` and `keel-lab` on the path.
+/// Runs pytest on the tests of this crate, with `keel` and `keel-lab` on the path. Both must have been built.
 pub fn test(name: &str, arguments: &[String]) -> Result<()> {
-    cargo("build --locked --package keel-cli --package keel-lab", &[])?;
     let tests = format!("crates/{name}/tests");
     let tools = install(name, &Path::new(&tests).join("requirements.txt"))?;
     let path = path_with([programs()?, tools.clone()])?;
