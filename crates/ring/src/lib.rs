@@ -41,5 +41,5 @@ mod step;
 mod veil;
 
 pub use primary::Primary;
-pub use record::{first_record, keys_in};
+pub use record::{can_read_log, first_record, keys_in};
 pub use seat::OFFLOAD_WEIGHT;

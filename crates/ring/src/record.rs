@@ -49,7 +49,8 @@ pub(crate) struct Log {
 }
 
 impl Log {
-    /// A record that does not decode is damage, and a log with a hole in it is no log.
+    /// A server refuses to start unless [`can_read_log`] holds. For any other caller, a log with a record that does
+    /// not decode counts as empty, because the missing record could be a vote.
     pub fn read(records: &[Blob]) -> Self {
         let mut log = Self::default();
         for bytes in records {
@@ -62,6 +63,11 @@ impl Log {
         }
         log
     }
+}
+
+/// Whether this version of Keel can decode every record of a recovered log.
+pub fn can_read_log(records: &[Blob]) -> bool {
+    records.iter().all(|bytes| borsh::from_slice::<Record>(bytes).is_ok())
 }
 
 /// The record that a newly founded primary's log must start with.

@@ -23,6 +23,10 @@ pub enum Error {
         "cannot listen on {address}: {error}; stop what is using it, or change `listen` or `metrics` in server.toml"
     )]
     Listen { address: String, error: io::Error },
+    #[error(
+        "this version of Keel cannot read a record of the vote log in {}; keep the folder, and start the version that wrote it", .0.display()
+    )]
+    UnreadableLog(PathBuf),
     #[error("cannot start a thread: {0}")]
     Thread(io::Error),
     #[error(transparent)]

@@ -76,6 +76,11 @@ impl Server {
         let report = completions(Arc::clone(&mailboxes), stop.clone());
         let (store, recovered) =
             Store::open(&folder.data(), &config.store(me.role), &directory, &verifier, report)?;
+        // Each record passed its checksum, so a record that does not decode is another version's, and not damage. If
+        // it counted as damage, the servers of a cluster that were upgraded together would all drop their logs.
+        if me.role == Role::Primary && !keel_ring::can_read_log(&recovered.records) {
+            return Err(Error::UnreadableLog(folder.data()));
+        }
         let store = Arc::new(store);
 
         let address = config.listen.as_ref().unwrap_or(&me.address);

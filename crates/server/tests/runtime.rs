@@ -131,3 +131,20 @@ fn a_secondary_stops_on_a_panic_too_though_its_part_runs_beside_the_network() {
     let server = Server::start(&folder, hooks).unwrap();
     assert!(matches!(server.wait(), Error::Panicked(part) if part == "tree"));
 }
+
+#[test]
+fn a_vote_log_that_another_version_wrote_is_refused_and_kept() {
+    let _alone = ONE_AT_A_TIME.lock();
+    let temporary = tempfile::tempdir().unwrap();
+    let folder = Folder::new(temporary.path());
+    found(&folder, Role::Primary);
+    std::fs::remove_dir_all(folder.data()).unwrap();
+    let record_of_unknown_kind = vec![u8::MAX];
+    keel_store::found(&folder.data(), record_of_unknown_kind.into()).unwrap();
+
+    // The second start shows that the first left the record in place.
+    for _ in 0..2 {
+        let refusal = Server::start(&folder, Hooks::default()).err().expect("the server started");
+        assert!(refusal.to_string().contains("cannot read a record of the vote log"), "{refusal}");
+    }
+}
