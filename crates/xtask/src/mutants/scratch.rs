@@ -10,7 +10,7 @@ use super::{Mutant, Test, patch};
 use crate::{cargo_command, root};
 
 /// All that it takes to build and run the tests.
-const COPIED: [&str; 5] = [".cargo", "Cargo.lock", "Cargo.toml", "crates", "lab"];
+const COPIED: [&str; 8] = [".cargo", "Cargo.lock", "Cargo.toml", "crates", "deploy", "docs", "lab", "spec"];
 
 pub struct Scratch(PathBuf);
 
