@@ -628,3 +628,12 @@ unlocks before it closes. The test is unchanged.
   The command would have waited for five minutes, and then reported a failure.
 - **Fix.** Once a recovered ring is in a later epoch, the command waits only for that epoch's certificate, and for the joiners that are still members.
 - **Test.** `a_recovery_ends_though_a_joiners_seat_moves_on_before_the_operator_has_seen_it_vote`.
+
+## A ring that had outgrown its limit was not split for an hour
+
+- **Symptom.** On a crowded machine, a test's ring of 1.2 MB did not split at its limit of 1 MB. It happened again in one of five runs with slower syncs.
+- **Cause.** A member takes its ring's size from the last census, and adds later saves. A save was in neither sum if it landed behind the census's walk, or came while the
+  result waited for a sync. The size then stayed too low until the next census, an hour later. In the simulator, members were 8 to 20% short. No content was at risk,
+  since the collector has its own rule for such saves.
+- **Fix.** The census adds the saves that land behind it, and says up to which height it has counted. The member adds the blocks above that height.
+- **Test.** `a_rings_size_includes_what_was_saved_during_its_census`. The test that failed is unchanged.

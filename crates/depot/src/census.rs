@@ -23,7 +23,7 @@ use std::time::Duration;
 use keel_machine::{Action, Event, Instant, Kept, Part, Snapshot, Ticket, Write};
 use keel_proof::content::{ChunkId, Content, Visited};
 use keel_proof::state::Bookmark;
-use keel_proof::{Block, Committee, Hash, KeyRange, Move, Op, ProjectId, Request, RingId, Time};
+use keel_proof::{Block, Committee, Hash, Height, KeyRange, Move, Op, ProjectId, Request, RingId, Time};
 use keel_wire::admin::Stocktaking;
 
 use crate::Periods;
@@ -58,7 +58,7 @@ pub struct Census {
     /// No two are of rings that split from the same founded ring, and so share chunks.
     passes: VecDeque<Pass>,
     /// What passes found. It is told once what they fetched is synced.
-    unsynced: BTreeMap<RingId, (Ticket, Stocktaking)>,
+    unsynced: BTreeMap<RingId, (Ticket, (Stocktaking, Height))>,
     /// The rings of which that was told, and not taken back.
     counted: BTreeSet<RingId>,
     salt: Hash,
@@ -122,6 +122,7 @@ impl Census {
             if let Some(content) = request.inline_content() {
                 pass.needed.insert(&ChunkId { project: request.key.project, hash: content.root });
             }
+            pass.count_if_behind(snapshot, request);
             if let Op::Move(moves) = &request.op {
                 pass.note_moves(snapshot, request, moves);
             }
@@ -204,7 +205,8 @@ impl Census {
         pass.walk(now, yard, out);
         if was_counting && !pass.is_counting() {
             if pass.purpose == Purpose::CheckAndCollect {
-                self.unsynced.insert(pass.ring, (yard.shelf.sync(out), pass.found));
+                let height = snapshot.certificate.head.height;
+                self.unsynced.insert(pass.ring, (yard.shelf.sync(out), (pass.found, height)));
             }
             self.last.insert(pass.ring, (pass.released, pass.found.bytes));
         }
@@ -303,6 +305,19 @@ impl Pass {
     /// Whether it is still going through the ring's own versions.
     fn is_counting(&self) -> bool {
         self.walks.front().is_some_and(|(ring, _)| *ring == self.ring)
+    }
+
+    /// Adds the size of a save that the walk will not meet. An overwritten version may be met a second time in its
+    /// file's history, so the sum can be too high by what was overwritten during the pass.
+    fn count_if_behind(&mut self, snapshot: &Snapshot, request: &Request) {
+        let is_behind = self.ring == snapshot.ring()
+            && self.is_counting()
+            && self.bookmark.as_ref().is_none_or(|bookmark| bookmark.is_past(&request.key));
+        if let Some(content) = request.content().filter(|_| is_behind)
+            && matches!(snapshot.state.outcome(&request.request_key()), Ok(Some(outcome)) if outcome.is_applied())
+        {
+            self.found.bytes = self.found.bytes.saturating_add(content.size);
+        }
     }
 
     fn note_moves(&mut self, snapshot: &Snapshot, request: &Request, moves: &[Move]) {

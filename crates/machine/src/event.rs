@@ -5,7 +5,7 @@ use std::sync::Arc;
 use keel_proof::content::{ChunkId, Content};
 use keel_proof::state::State;
 use keel_proof::{Block, Certificate, Directory, Epoch, Invalid, Lineage, ProjectId, RingId, ServerId, Time};
-use keel_proof::{Head, Succession, Verified, View};
+use keel_proof::{Head, Height, Succession, Verified, View};
 use keel_wire::Tag;
 use keel_wire::admin::{Doubt, Stocktaking};
 
@@ -57,8 +57,9 @@ pub enum Event {
     Lacking(RingId, ChunkId),
     /// Tree to every other part, and to the network: the catalog changed the layout.
     Directory(Arc<Directory>),
-    /// Depot to ring: it has gone through all the ring's versions; or, with `None`, it must do so again.
-    Counted(RingId, Option<Stocktaking>),
+    /// Depot to ring: it has gone through all the ring's versions, and has added up the sizes of those that were saved
+    /// up to this height. With `None`, it must do so again.
+    Counted(RingId, Option<(Stocktaking, Height)>),
     /// Depot to ring, for its reports: all the members that it doubts now.
     Doubts(Vec<Doubt>),
     /// Depot to tree: a node of this ring's map is missing or damaged.

@@ -179,8 +179,8 @@ impl Primary {
                 let claim = Claim::Receipt { project, content, expires };
                 self.seats.visit(ring, |seat| seat.vouch(step, claim, to, tag));
             }
-            Event::Counted(ring, stocktaking) => {
-                self.seats.visit(ring, |seat| seat.on_counted(stocktaking));
+            Event::Counted(ring, counted) => {
+                self.seats.visit(ring, |seat| seat.on_counted(counted));
             }
             Event::Doubts(doubts) => self.doubts = doubts,
             Event::Stop => {

@@ -439,3 +439,29 @@ fn a_long_census_of_one_ring_holds_up_no_other() {
     sim.drop_chunks(HOME);
     assert!(sim.run_until(secs(30), |sim| sim.holds(HOME, other, Hash::of_bytes(&bytes))));
 }
+
+#[test]
+fn a_rings_size_includes_what_was_saved_during_its_census() {
+    const FILES: usize = 400;
+    const FILE_BYTES: usize = 64;
+    let mut shape = Shape { secondaries: Vec::new(), ..Shape::tolerating(1) };
+    // The first census then lasts for several seconds, and its result waits for a slow sync.
+    (shape.periods.tick, shape.periods.rest) = (Duration::from_millis(700), secs(3600));
+    shape.sync_time = Duration::from_millis(60);
+    let mut sim = Sim::new(1, shape, Detail::Faults);
+    let mut calls = Vec::new();
+    for nth in 0..FILES {
+        // In this order, some names land behind the census and some ahead.
+        let file = sim.file(&format!("{:03}", nth * 149 % FILES));
+        calls.push(sim.ask(USER, Ask::Save(file, noise(nth, FILE_BYTES), Condition::Always)));
+        sim.run_for(Duration::from_millis(if nth < FILES / 2 { 1 } else { 50 }));
+    }
+    calls.into_iter().for_each(|call| saved(&mut sim, call));
+    sim.run_for(secs(10));
+
+    let job = sim.operate(async |operator| operator.survey().await);
+    let survey = sim.finish(&job, secs(20)).unwrap();
+    let ring = survey.rings.values().max_by_key(|ring| ring.bytes()).unwrap();
+    let sizes = Vec::from_iter(ring.seats.values().map(|seat| seat.stocktaking.unwrap().bytes));
+    assert_eq!(sizes, [(FILES * FILE_BYTES) as u64; 4]);
+}

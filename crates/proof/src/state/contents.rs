@@ -3,10 +3,10 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::State;
-use super::schema::versions_of;
+use super::schema::{Part, section, versions_of};
 use crate::content::Content;
 use crate::map::{MissingNode, Node};
-use crate::{KeyRange, ProjectId, Time, Version};
+use crate::{Key, KeyRange, ProjectId, Time, Version};
 
 /// Where a walk over a state's versions goes on. It may go on in a later state, but then misses what was
 /// put behind it. The default is the start.
@@ -14,6 +14,13 @@ use crate::{KeyRange, ProjectId, Time, Version};
 pub struct Bookmark {
     pub(super) section: Vec<u8>,
     pub(super) key: Vec<u8>,
+}
+
+impl Bookmark {
+    /// Whether the walk has gone past the place of this file's latest version.
+    pub fn is_past(&self, file: &Key) -> bool {
+        (&section(file.project, Part::Files)[..], file.path.as_bytes()) < (&self.section[..], &self.key[..])
+    }
 }
 
 type Contents = Vec<(ProjectId, Content)>;

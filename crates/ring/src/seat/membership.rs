@@ -9,10 +9,11 @@
 //! - M4. A member asks each silent member where the ring stands. The ring may have replaced it while it was cut off,
 //!   and nobody sends pulses to a former member.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use keel_machine::{Action, Event, Instant, Part, RareEvent, Ticket, Write};
-use keel_proof::{Entry, Epoch, Head, Mandate, Op, RingId, ServerId};
+use keel_proof::{Entry, Epoch, Head, Height, Mandate, Op, RingId, ServerId};
 use keel_rules::{ENTRY_WEIGHT, weight};
 use keel_wire::admin::Stocktaking;
 use keel_wire::ring::ToMember;
@@ -35,6 +36,9 @@ const LEAVER_LAG: Duration = Duration::from_secs(30);
 
 const VISIT_SPACING: Duration = Duration::from_secs(1);
 
+/// For how many blocks the saved bytes are remembered. The depot's count is a sync and two messages old when it arrives.
+const RECENT_SAVES: usize = 256;
+
 #[derive(Default)]
 pub(super) struct Membership {
     /// The mandate that gives us a seat, for as long as it applies.
@@ -42,6 +46,8 @@ pub(super) struct Membership {
     /// The sync that covers its record. A server that forgot it could retire, and erase the key that it offered.
     joining_sync: Ticket,
     pub stocktaking: Option<Stocktaking>,
+    /// The bytes that each of the latest blocks with content saved, for those that the depot's next count leaves out.
+    recent_saves: VecDeque<(Height, u64)>,
     pub updates: u64,
     /// The same, counted in small saves.
     weighed_updates: u64,
@@ -58,13 +64,31 @@ impl Membership {
     pub fn count(&mut self, held: &Held) {
         self.updates += held.executed.outcomes.len() as u64;
         self.weighed_updates += held.block.batch.entries.iter().map(in_small_saves).sum::<u64>();
-        let Some(stocktaking) = &mut self.stocktaking else { return };
-        for (entry, (_, outcome)) in held.block.batch.entries.iter().zip(&held.executed.outcomes) {
-            if let Some(content) = entry.signed.request.content().filter(|_| outcome.is_applied()) {
-                stocktaking.bytes = stocktaking.bytes.saturating_add(content.size);
-            }
+        let saved = saved_bytes(held);
+        if saved == 0 {
+            return;
         }
+        if let Some(stocktaking) = &mut self.stocktaking {
+            stocktaking.bytes = stocktaking.bytes.saturating_add(saved);
+        }
+        if self.recent_saves.len() == RECENT_SAVES {
+            self.recent_saves.pop_front();
+        }
+        self.recent_saves.push_back((held.block.head.height, saved));
     }
+
+    /// The depot's count up to `height`, with what was saved since.
+    fn with_later_saves(&self, (counted, height): (Stocktaking, Height)) -> Stocktaking {
+        let later = self.recent_saves.iter().filter(|(at, _)| *at > height).map(|(_, bytes)| *bytes);
+        Stocktaking { bytes: later.fold(counted.bytes, u64::saturating_add), ..counted }
+    }
+}
+
+fn saved_bytes(held: &Held) -> u64 {
+    let entries = held.block.batch.entries.iter().zip(&held.executed.outcomes);
+    let applied = entries.filter(|(_, (_, outcome))| outcome.is_applied());
+    let contents = applied.filter_map(|(entry, _)| entry.signed.request.content());
+    contents.map(|content| content.size).fold(0, u64::saturating_add)
 }
 
 /// Content is left out, since it does not wait in memory for a checkpoint.
@@ -108,9 +132,9 @@ impl Seat {
         }
     }
 
-    pub fn on_counted(&mut self, stocktaking: Option<Stocktaking>) {
-        self.membership.stocktaking = stocktaking;
-        match stocktaking {
+    pub fn on_counted(&mut self, counted: Option<(Stocktaking, Height)>) {
+        self.membership.stocktaking = counted.map(|counted| self.membership.with_later_saves(counted));
+        match self.membership.stocktaking {
             Some(Stocktaking { lacking: 0, .. }) => self.membership.failed_searches = 0,
             Some(_) => self.membership.failed_searches += 1,
             None => {}

@@ -21,8 +21,9 @@ fn asks_to_join(age: Duration, lacking: u64, disk_is_stuck: bool) -> bool {
     let certificate = Some(Certificate(stage.peers.quorum(&[0, 1, 2], Phase::Commit, 0, &head)));
     stage.answer(&[0], Standing { certificate, ..stage.standing() });
     stage.run_for(MOMENT);
-    assert_eq!(stage.final_head(), Some(head));
-    stage.handle(Input::Event(Event::Counted(RING, Some(Stocktaking { lacking, ..Stocktaking::default() }))));
+    assert_eq!(stage.final_head(), Some(head.clone()));
+    let stocktaking = Stocktaking { lacking, ..Stocktaking::default() };
+    stage.handle(Input::Event(Event::Counted(RING, Some((stocktaking, head.height)))));
     stage.run_for(Duration::from_secs(2));
     stage.noticed(RareEvent::AskedToJoin)
 }
