@@ -340,6 +340,7 @@ All runs were on one machine that others were building on, in the dev profile, w
 | the storm | the same | 50, and 790 during the audit | 16,585 | 0 | Passed. |
 | the full storm | 03a382b | 790, falling to 45 | 16,640 | 2, in a ring of four that awaited its recovery | Passed, in 4 min 43 s. |
 | the full storm | 3c7d3e5 | not recorded; one build ran beside it | 18,334 | 1 | Passed, in 4 min 45 s. |
+| the full storm | 105d343 | about 30 at its start | 17,460 | 0 | Passed, in 4 min 41 s. |
 
 The full storm with both fixes saw 10 automatic splits, 59 moves for load and 24 for dead servers, 12 changes of key over 478 private versions, 12 removals from a group
 and 37 restored folders. It searched 14.6 GB. In the last run, the primaries' worker and prefetching threads were seen to use processor time.
